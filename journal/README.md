@@ -120,6 +120,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [VM: the cost of a scanned record and of a stop](decisions/vm-scan-cost.md)
 - [VM: the cost of a stop for programs of other shapes](decisions/vm-shapes.md)
 - [VM: the format of the execution state](decisions/vm-state.md)
+- [Each program keeps the VM version of its first stop](decisions/vm-version-per-program.md)
 - [Shards wait for a missing node](decisions/waiting-for-a-missing-node.md)
 - [Watermarks: evidence per node that a disk has gone back in time](decisions/watermarks.md)
 - [Workers for long stops](decisions/workers.md)
@@ -291,6 +292,11 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B130: an insert rewrote the whole next value](bugs/B130-insert-rewrites-next-value.md)
 - [B131: With a small budget, a huge job delays a small one by seconds](bugs/B131-burst-after-checkpoint.md)
 - [B1312: After a wrong clock at `cluster init`, an old directory stops the current nodes](bugs/B1312-clock-selects-the-founding.md)
+- [B1314: `list.sort(key=...)` removed the ETag, and `put` lost an update](bugs/B1314-sort-with-key-removes-etag.md)
+- [B1315: a `scan` after a `get` disabled the check of `delete`](bugs/B1315-scan-disables-check-of-delete.md)
+- [B1316: a child ran its function's module without the package, and without its parent's other imports](bugs/B1316-child-skips-imports-of-its-parent.md)
+- [B1317: each child repeated the writes and the output of a top level](bugs/B1317-children-repeat-top-level-writes.md)
+- [B1318: a child's uncatchable error became a catchable `ChildError`](bugs/B1318-parent-catches-uncatchable-error.md)
 - [B132: a trace still says `failed` after a retry](bugs/B132-dashboard-stale-trace.md)
 - [B1322: an empty object with the name of a directory hid its files](bugs/B1322-empty-object-hides-directory.md)
 - [B1323: a partition of a Delta table was imported with its deleted rows](bugs/B1323-partition-of-a-table.md)
@@ -316,6 +322,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B142: A stop on a read cache misses a write that precedes its arrival](bugs/B142-cached-stop-misses-write.md)
 - [B143: a repeated call reported `aborted` after a retry had applied its writes](bugs/B143-call-ignores-retry.md)
 - [B144: a corrupt gzip file stored wrong rows before it failed](bugs/B144-corrupt-gzip-stores-rows.md)
+- [B1440: some plain copies of a dict had no ETag](bugs/B1440-copies-of-dicts-lose-etag.md)
 - [B145: data rows above the header were skipped as titles](bugs/B145-csv-data-above-header.md)
 - [B146: a second header with other columns was stored as data](bugs/B146-csv-second-header.md)
 - [B1460: the uncommitted files of Spark and unfinished uploads were imported](bugs/B1460-uncommitted-files-of-spark.md)

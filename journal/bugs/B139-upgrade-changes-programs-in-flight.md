@@ -21,3 +21,10 @@ built, because a job with calls keeps its bytecode for ever, and would keep the 
 
 **Resolution:** a contract in the manual's page on deployment. `program_in_flight_continues_under_the_rules_of_the_new_release` tests it, with an archive of its own,
 because the programs of the format fixtures return the same values in every release.
+
+## Fix for upgrades from cluster version 4
+
+Each program now keeps the VM version of its first stop ([the decision](../decisions/vm-version-per-program.md)). The objection above, that a job with calls would keep its bugs, does not apply to a choice per program.
+Programs of the three releases before version 4 continue under VM version 1, as they did in that release.
+
+Tests: `program_keeps_the_vm_version_that_was_active_at_its_start`, `released_version_keeps_its_results_and_gas` and `tree_of_version_1_has_the_result_and_the_gas_of_its_release`.

@@ -115,5 +115,5 @@ pub use trace::{
 };
 pub use versions::{
     CLUSTER_VERSION_5, FIRST_CLUSTER_VERSION, INSTALLED_CLUSTER_VERSION, OLDEST_CLUSTER_VERSION, SUPPORTED_VERSIONS,
-    VersionError, check_installed_version, choose_format_version,
+    VersionError, check_installed_version, choose_format_version, get_vm_version,
 };

@@ -3,20 +3,27 @@
 //! A node decodes every version that its release supports, and produces only the one that is active in its cluster
 //! (docs/architecture/formats.md).
 
-use meshvm_vm::VM_VERSION;
+use meshvm_vm::{OLDEST_VM_VERSION, VM_VERSION};
 
 /// The upgrade from an earlier version converts the data directories of a stopped cluster.
 pub const FIRST_CLUSTER_VERSION: u32 = 4;
 /// The first version whose nodes know the requests, commands and stored values that follow those of version 4.
 pub const CLUSTER_VERSION_5: u32 = 5;
 /// The consecutive cluster versions that this release supports, each with its VM version.
-pub const SUPPORTED_VERSIONS: &[(u32, u32)] = &[(4, 1), (5, 1)];
+pub const SUPPORTED_VERSIONS: &[(u32, u32)] = &[(4, 1), (5, 2)];
 pub const OLDEST_CLUSTER_VERSION: u32 = SUPPORTED_VERSIONS[0].0;
 /// What `meshvm cluster upgrade` activates once all nodes have this release.
 pub const INSTALLED_CLUSTER_VERSION: u32 = SUPPORTED_VERSIONS[SUPPORTED_VERSIONS.len() - 1].0;
 
 const _: () =
     assert!(SUPPORTED_VERSIONS[SUPPORTED_VERSIONS.len() - 1].1 == VM_VERSION, "a VM version needs a cluster version");
+const _: () = assert!(SUPPORTED_VERSIONS[0].1 >= OLDEST_VM_VERSION, "the VM must run each supported cluster version");
+
+/// The VM version of the programs that start while `cluster_version` is active.
+pub fn get_vm_version(cluster_version: u32) -> u32 {
+    let versions = SUPPORTED_VERSIONS.iter().rfind(|(version, _)| *version <= cluster_version);
+    versions.unwrap_or(&SUPPORTED_VERSIONS[0]).1
+}
 
 /// A node's release cannot run in its cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -13,7 +13,13 @@ def plant_in_vm(path: str, old: str, new: str, test_name: str | None = None) -> 
 
 BUGS = {
     "earlier-get-not-checked": plant_in_vm(CHECKS, "None if digest != read.digest &&", "None if false &&"),
-    "earlier-scan-not-checked": plant_in_vm(CHECKS, "if is_checked_put && !read.is_current", "if false"),
+    "earlier-scan-not-checked": plant_in_vm(CHECKS, "Some(range) if checks_scans", "Some(range) if false"),
+    "scan-hides-get-from-delete": plant_in_vm(
+        CHECKS, "&& has_outdated_get &&", "&& false &&", "interleaved_programs_lose_no_update"
+    ),
+    "scan-hides-read-of-sibling": plant_in_vm(
+        "read_set/merge.rs", "own_scans.len() > 1", "false", "tree_loses_no_update_of_another_program_or_of_a_sibling"
+    ),
     "own-write-counts-as-read": plant_in_vm(
         "read_set/partition.rs", "read.is_changed = true;", "read.is_changed = true; read.is_current = true;"
     ),

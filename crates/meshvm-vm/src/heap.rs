@@ -51,6 +51,8 @@ pub(crate) struct Heap {
     pub patterns: crate::library::PatternCache,
     pub members: crate::classes::MemberCache,
     pub replies: crate::classes::Replies,
+    /// The VM version of the program, which selects its results and its gas.
+    pub vm_version: u32,
 }
 
 #[cold]

@@ -42,4 +42,6 @@ pub use registry::{
 
 /// Builds with the same version give a program the same results and charge it the same gas. The golden test of
 /// `meshvm-compiler` fails when either changes.
-pub const VM_VERSION: u32 = 1;
+pub const VM_VERSION: u32 = 2;
+/// This build runs every version from this one on. A program keeps the version with which it has started.
+pub const OLDEST_VM_VERSION: u32 = 1;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use meshvm_vm::{Budget, InputPart, Machine, MissingInput, Module, Outcome, State, Step};
+use meshvm_vm::{Budget, InputPart, Machine, MissingInput, Module, Outcome, State, Step, VM_VERSION};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -46,11 +46,17 @@ pub(crate) fn format_document(document: &[u8]) -> String {
 }
 
 /// Runs `module` to its end. Every stop resumes from the serialized state, on a new machine unless `reuses_machine`.
-fn run_module(module: &Arc<Module>, request: &str, slice_gas: u64, reuses_machine: bool) -> (Outcome, Records) {
+fn run_module(
+    module: &Arc<Module>,
+    request: &str,
+    slice_gas: u64,
+    reuses_machine: bool,
+    vm_version: u32,
+) -> (Outcome, Records) {
     let mut records = INITIAL_RECORDS.clone();
     let mut partition = String::new();
     let mut machine = Machine::new();
-    machine.start(module, BUDGET, parse_document(request).into()).unwrap();
+    machine.start_with_version(module, BUDGET, parse_document(request).into(), vm_version).unwrap();
     loop {
         match machine.run(records.entry(partition.clone()).or_default(), slice_gas) {
             Step::Yielded => {}
@@ -100,14 +106,14 @@ fn load_module(case: &Case) -> Result<Arc<Module>, String> {
     Ok(Arc::new(Module::load(&bytes).map_err(|error| error.to_string())?))
 }
 
-pub(crate) fn run_case_once(case: &Case) -> (Outcome, Records) {
-    run_module(&load_module(case).unwrap(), &case.request, u64::MAX, false)
+pub(crate) fn run_case_once(case: &Case, vm_version: u32) -> (Outcome, Records) {
+    run_module(&load_module(case).unwrap(), &case.request, u64::MAX, false, vm_version)
 }
 
 pub(crate) fn run_case(case: &Case) -> Result<Observation, String> {
     let module = load_module(case)?;
-    let run = run_module(&module, &case.request, u64::MAX, false);
-    let sliced_run = run_module(&module, &case.request, SHORT_SLICE_GAS, true);
+    let run = run_module(&module, &case.request, u64::MAX, false, VM_VERSION);
+    let sliced_run = run_module(&module, &case.request, SHORT_SLICE_GAS, true, VM_VERSION);
     if run != sliced_run {
         return Err(format!("  in one slice:    {:?}\n  in short slices: {:?}", run.0, sliced_run.0));
     }

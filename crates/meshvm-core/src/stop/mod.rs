@@ -18,7 +18,7 @@ mod trace;
 use std::ops::Range;
 
 use bytes::Bytes;
-use meshvm_protocol::{INPUT_BYTES_MAX, Usage, unpack};
+use meshvm_protocol::{INPUT_BYTES_MAX, Usage, get_vm_version, unpack};
 use meshvm_vm::{Host, InputPart, Interruption, Machine, MissingInput, State, Step, read_summary};
 
 pub(crate) use self::attempt::Attempt;
@@ -79,9 +79,14 @@ pub(crate) struct RunningStop {
 impl RunningStop {
     /// Begins stop 0. `launch` has the packed input and, for a child, `meshvm_vm::Fork::child_start` as its image. The error
     /// says why the input is unusable.
-    pub(crate) fn start(job: &LoadedJob, launch: &State, runtime: &mut Runtime) -> Result<Self, String> {
+    pub(crate) fn start(
+        job: &LoadedJob,
+        launch: &State,
+        runtime: &mut Runtime,
+        context: &Context,
+    ) -> Result<Self, String> {
         let input = unpack(&launch.input, INPUT_BYTES_MAX).map_err(|error| error.to_string())?;
-        Self::start_unpacked(job, &launch.image, input, runtime)
+        Self::start_unpacked(job, &launch.image, input, runtime, context)
     }
 
     /// Like `start`. `child_start` is empty unless the program is a child.
@@ -90,11 +95,14 @@ impl RunningStop {
         child_start: &[u8],
         input: Bytes,
         runtime: &mut Runtime,
+        context: &Context,
     ) -> Result<Self, String> {
         // The VM refuses data access before the first hop, so the partition is not used.
         let mut stop = Self::new(job, "", 0, runtime);
+        // Later stops and children take the VM version from their state, so an activation changes no program in flight.
+        let vm_version = get_vm_version(context.cluster_version);
         catch_vm_panic(|| match child_start {
-            [] => stop.machine.start(&job.module, job.budget, input),
+            [] => stop.machine.start_with_version(&job.module, job.budget, input, vm_version),
             child_start => stop.machine.start_child(&job.module, child_start, input),
         })?
         .map_err(|error| error.to_string())?;

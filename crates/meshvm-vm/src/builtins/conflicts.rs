@@ -7,7 +7,7 @@ use crate::fault::{Fault, Result, exception, new_corruption_error};
 use crate::heap::Heap;
 use crate::host::{Host, RecordVisitor};
 use crate::limits::READ_SET_BYTES_MAX;
-use crate::read_set::{KeyRange, ReadSet, compute_digest};
+use crate::read_set::{KeyRange, LastRead, Read, ReadSet, ScannedRange, compute_digest};
 use crate::value::Value;
 
 #[derive(Clone, Copy)]
@@ -47,7 +47,7 @@ pub(super) fn prepare_write(
     let is_delete = matches!(write, Write::Delete);
     let reads = read_set.load_partition(heap)?;
     let is_evicted = reads.is_evicted;
-    let Some((read, range)) = reads.find_last_read(heap, key)? else {
+    let Some(LastRead { read, range, get_digest }) = reads.find_last_read(heap, key)? else {
         if is_evicted && (is_checked_put || (is_delete && read_digest(host)?.is_some())) {
             return Err(new_error(&format!(
                 "may have changed since this program read it in an earlier stop, \
@@ -61,21 +61,30 @@ pub(super) fn prepare_write(
     }
     let stored = read_digest(host)?;
     let digest = stored.unwrap_or(0);
-    match range {
-        Some((range, own_writes)) if is_checked_put && !read.is_current => {
-            if compute_range_digest(heap, host, range)? != read.digest.wrapping_add(own_writes.sum_range(heap, range)?)
-            {
-                return Err(new_error(
-                    "is in a range of keys that has changed since this program scanned it in an earlier stop",
-                ));
-            }
-            read.is_current = true;
+    // A scan does not subject `delete` to the check. But it replaces an outdated `get` only if it has seen the stored record.
+    let has_outdated_get = get_digest.map_or(is_evicted, |get_digest| get_digest != digest);
+    let checks_scans = is_checked_put || (is_delete && stored.is_some() && has_outdated_get && heap.vm_version >= 2);
+    let mut check_scan = |read: &mut Read, (range, own_writes): ScannedRange<'_>| {
+        if !read.is_current
+            && compute_range_digest(heap, host, range)? != read.digest.wrapping_add(own_writes.sum_range(heap, range)?)
+        {
+            return Err(new_error(
+                "is in a range of keys that has changed since this program scanned it in an earlier stop",
+            ));
         }
+        read.is_current = true;
+        Ok(())
+    };
+    match range {
+        Some(range) if checks_scans => check_scan(read, range)?,
         None if digest != read.digest && (is_checked_put || (is_delete && stored.is_some())) => {
             return Err(new_error(describe_change(stored.is_some())));
         }
         None if etag.is_some() => read.digest = digest,
         _ => {}
+    }
+    if let Some(floor) = read.get_concurrency_floor().filter(|_| checks_scans) {
+        reads.visit_concurrent_scans(heap, key, floor, check_scan)?;
     }
     Ok(Some(digest))
 }

@@ -13,6 +13,7 @@ use crate::classes::Hook;
 use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::limits::CALL_DEPTH_MAX;
 use crate::module::Module;
+use crate::module::specialize::Opcode;
 use crate::native::NATIVE_PARAMETER_COUNT_MAX;
 use crate::registry::{Builtin, Implementation};
 use crate::signature::Keywords;
@@ -20,7 +21,7 @@ use crate::value::{Block, Kind, Value};
 
 /// The cost of leaving the inner loop.
 const CONTROL_GAS: usize = 4;
-const DICT_TYPE: Value = crate::native::get_builtin_value("dict");
+pub(super) const DICT_TYPE: Value = crate::native::get_builtin_value("dict");
 
 type ArgumentList = SmallVec<[Value; NATIVE_PARAMETER_COUNT_MAX]>;
 
@@ -64,13 +65,25 @@ impl Interpreter {
                     {
                         return Ok(self.complete_call(dict));
                     }
+                    if let Some(dict) = source.filter(|dict| self.heap.vm_version >= 2 && self.heap.has_etags(*dict)) {
+                        return self.call_with_copied_keywords(module, host, callee, &positional, (dict, &keywords));
+                    }
                     return self.call_value(module, host, callee, &positional, &keywords);
                 }
                 Instruction::ForNext { iterator, .. } => {
                     return self.resume_generator(module, registers[usize::from(iterator)]).map(|()| Flow::Continue);
                 }
                 Instruction::Yield { source } => return self.yield_item(module, read(source)).map(|()| Flow::Continue),
-                Instruction::Return { source } => return self.return_from_function(module, read(source)),
+                Instruction::Return { source } => {
+                    let result = read(source);
+                    if module.functions[frame.function].operations[frame.address].opcode == Opcode::ReturnCopy {
+                        self.merge_parameter_etags(module, result)?;
+                    }
+                    return self.return_from_function(module, result);
+                }
+                Instruction::StoreGlobal { global, source } => {
+                    return self.store_import_flag(module, global.into(), read(source));
+                }
                 instruction => unreachable!("{instruction:?} is executed within its frame"),
             };
         for argument in &registers[window.to_range()] {
@@ -193,7 +206,11 @@ impl Interpreter {
             Implementation::Function(function) | Implementation::Property(function) => function(heap, &arguments),
             Implementation::StopFunction(function) => {
                 let start = heap.words.len();
-                let result = function(heap, &mut self.stop, host, &arguments);
+                let result = if module.entry_caller.is_some() && heap.vm_version >= 2 {
+                    self.call_observed_function(module, host, (builtin.name, function), &arguments)
+                } else {
+                    function(heap, &mut self.stop, host, &arguments)
+                };
                 self.postpone_collection(start);
                 result
             }

@@ -238,7 +238,8 @@ impl Interpreter {
                     Opcode::Move => assign!(Some(register!(right))),
                     Opcode::MoveConstant => assign!(Some(operation.constant)),
                     Opcode::LoadGlobal => assign!(globals[GLOBALS_START + usize::from(operation.target)].to_option()),
-                    Opcode::StoreGlobal => {
+                    Opcode::StoreImportFlag if heap.vm_version >= 2 => exit!(Ok(Exit::Control)),
+                    Opcode::StoreGlobal | Opcode::StoreImportFlag => {
                         globals[GLOBALS_START + usize::from(operation.target)] = right!();
                         continue 'operations;
                     }
@@ -460,7 +461,12 @@ impl Interpreter {
                     }
                     Opcode::Control => exit!(Ok(Exit::Control)),
                     Opcode::Yield => exit!(Ok(Exit::Yield(right!()))),
-                    Opcode::Return => {
+                    Opcode::ReturnCopy
+                        if heap.vm_version >= 2 && heap.unwrap_instance(right!()).has_tag(Kind::Dict) =>
+                    {
+                        exit!(Ok(Exit::Control))
+                    }
+                    Opcode::Return | Opcode::ReturnCopy => {
                         let result = right!();
                         frame = *require!(frames.get(frames.len().wrapping_sub(2)));
                         frames.pop();

@@ -1,7 +1,8 @@
 //! The format of an image: a [`Header`], followed by the [packed](crate::packing) words of the heap and the name of the
 //! destination. Each segment of those words begins with a part of the [read set](crate::read_set). The earlier format
 //! versions are still read: 2 has no read set, and 1 has the plain words. Version 4 is version 3 with a [`Trailer`] after
-//! the name, and only the programs of a [tree](super::children) use it.
+//! the name, and only the programs of a [tree](super::children) use it. Versions 1 to 4 belong to programs of VM version 1.
+//! For VM version 2, version 5 replaces 3, and 6 replaces 4. That also has the [`TopLevels`] after the trailer.
 //!
 //! Objects keep their offsets. One of them is the root area, which holds the stack. It is rewritten in place at each
 //! hop, so consecutive heaps differ only where the program changed something. If the module has a snapshot, the root
@@ -12,7 +13,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 
-use super::children::{Lineage, PendingFork, Suspension, Trailer, read_child_output};
+use super::children::{Lineage, PendingFork, Suspension, TopLevels, Trailer, read_child_output};
 use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, OUTPUT_SLOT, WINDOW_LENGTH};
 use crate::bytecode::Instruction;
 use crate::heap::{HEAP_WORDS_MAX, WORD_BYTES};
@@ -26,8 +27,10 @@ use crate::{Budget, State, Usage};
 const _: () = assert!(cfg!(target_endian = "little") && usize::BITS == 64, "images are little-endian 64-bit words");
 
 /// The last byte is the format version.
-const MAGIC: [u8; 4] = *b"MSI\x03";
-const TRAILER_MAGIC: [u8; 4] = *b"MSI\x04";
+const MAGIC: [u8; 4] = *b"MSI\x05";
+const TRAILER_MAGIC: [u8; 4] = *b"MSI\x06";
+const VERSION_4_MAGIC: [u8; 4] = *b"MSI\x04";
+const VERSION_3_MAGIC: [u8; 4] = *b"MSI\x03";
 const VERSION_2_MAGIC: [u8; 4] = *b"MSI\x02";
 const FLAT_MAGIC: [u8; 4] = *b"MSI\x01";
 pub(super) const HEADER_WORDS: usize = size_of::<Header>() / WORD_BYTES;
@@ -112,6 +115,8 @@ pub(super) struct Image<'a> {
     partition: &'a str,
     body: Body<'a>,
     pub trailer: Trailer,
+    /// Encoded. Only format version 6 has them.
+    top_levels: Option<&'a [u8]>,
     pub payload: &'a [u8],
 }
 
@@ -134,15 +139,19 @@ impl<'a> Image<'a> {
         let (header, rest) = image.split_at_checked(size_of::<Header>()).ok_or(StateError::UnknownFormat)?;
         let header: Header = bytemuck::pod_read_unaligned(header);
         let (image_bytes, partition_range) = (header.image_bytes as usize, header.locate_partition());
-        let (mut trailer, mut payload) = (Trailer::PLAIN, &[][..]);
+        let (mut trailer, mut top_levels, mut payload) = (Trailer::PLAIN, None, &[][..]);
         let parts = match header.magic {
             FLAT_MAGIC => (image.len() == image_bytes).then(|| (image.get(partition_range.clone()), Body::Flat(rest))),
-            MAGIC | VERSION_2_MAGIC => PackedWords::parse(rest, header.magic == MAGIC)
+            MAGIC | VERSION_3_MAGIC | VERSION_2_MAGIC => PackedWords::parse(rest, header.magic != VERSION_2_MAGIC)
                 .filter(|(_, partition)| partition.len() == partition_range.len())
                 .map(|(words, partition)| (Some(partition), Body::Packed(words))),
-            TRAILER_MAGIC => PackedWords::parse(rest, true).and_then(|(words, suffix)| {
+            TRAILER_MAGIC | VERSION_4_MAGIC => PackedWords::parse(rest, true).and_then(|(words, suffix)| {
                 let (partition, rest) = suffix.split_at_checked(partition_range.len())?;
                 (trailer, payload) = postcard::take_from_bytes(rest).ok()?;
+                if header.magic == TRAILER_MAGIC {
+                    (top_levels, payload) =
+                        postcard::take_from_bytes(payload).ok().map(|(bytes, rest)| (Some(bytes), rest))?;
+                }
                 Some((Some(partition), Body::Packed(words)))
             }),
             _ => return Err(StateError::UnknownFormat),
@@ -154,7 +163,11 @@ impl<'a> Image<'a> {
         let partition = (partition.filter(|_| partition_range.end <= roots_end && roots_end <= image_bytes))
             .and_then(|bytes| std::str::from_utf8(bytes).ok())
             .ok_or(StateError::Corrupt { part: "root area" })?;
-        Ok(Self { header, partition, body, trailer, payload })
+        Ok(Self { header, partition, body, trailer, top_levels, payload })
+    }
+
+    pub(super) fn get_vm_version(&self) -> u32 {
+        if self.header.magic[3] >= MAGIC[3] { 2 } else { 1 }
     }
 
     pub(super) fn get_usage(&self) -> Usage {
@@ -168,7 +181,7 @@ impl<'a> Image<'a> {
             unreachable!("an image with a trailer is packed")
         };
         let header = Header { gas_used, hop_count, write_count, ..self.header };
-        words.repack(bytemuck::bytes_of(&header), &trailer.encode_suffix(self.partition, payload))
+        words.repack(bytemuck::bytes_of(&header), &trailer.encode_suffix(self.partition, self.top_levels, payload))
     }
 
     /// Makes `words` the first `start` of its words, followed by those of the image. The header's words are zero.
@@ -238,10 +251,17 @@ impl Interpreter {
         unchanged_read_bytes: Option<usize>,
         fork: Option<PendingFork>,
     ) -> Bytes {
-        let suffix = (fork.is_some() || self.lineage != Lineage::default()).then(|| {
+        let has_trailer =
+            fork.is_some() || self.lineage != Lineage::default() || self.top_levels != TopLevels::default();
+        let suffix = has_trailer.then(|| {
             let has_partition = fork.is_none() || self.stop.has_partition;
             let (suspension, payload) = fork.map(|fork| self.encode_fork(fork)).unwrap_or_default();
-            Trailer { lineage: self.lineage, has_partition, suspension }.encode_suffix(partition, &payload)
+            let top_levels = (self.heap.vm_version >= 2).then(|| self.top_levels.encode());
+            Trailer { lineage: self.lineage, has_partition, suspension }.encode_suffix(
+                partition,
+                top_levels.as_deref(),
+                &payload,
+            )
         });
         for frame in &self.frames {
             self.stack[frame.base - FRAME_HEADER_LENGTH] =
@@ -254,7 +274,12 @@ impl Interpreter {
         let image = &mut self.heap.words[module.shared_words.len()..];
         image[self.layout.root_offset as usize..][..stack_length].copy_from_slice(&self.stack[..stack_length]);
         let header = Header {
-            magic: if suffix.is_some() { TRAILER_MAGIC } else { MAGIC },
+            magic: match (self.heap.vm_version, has_trailer) {
+                (1, false) => VERSION_3_MAGIC,
+                (1, true) => VERSION_4_MAGIC,
+                (_, false) => MAGIC,
+                (_, true) => TRAILER_MAGIC,
+            },
             module_fingerprint: get_fingerprint(module),
             gas_used: usage.gas_used,
             write_count: usage.write_count,
@@ -284,7 +309,12 @@ impl Interpreter {
         parts: Option<&[InputPart]>,
     ) -> Result<(), StateError> {
         let image @ Image { header, partition, trailer, payload, .. } = Image::parse(&state.image)?;
-        let has_read_set = header.magic[3] >= MAGIC[3];
+        let has_read_set = header.magic[3] >= VERSION_3_MAGIC[3];
+        self.heap.vm_version = image.get_vm_version();
+        if let Some(bytes) = image.top_levels {
+            self.top_levels =
+                postcard::from_bytes(bytes).map_err(|_| StateError::Corrupt { part: "list of top levels" })?;
+        }
         if let Suspension::Fork { .. } = trailer.suspension {
             return Err(StateError::AwaitsChildren);
         }

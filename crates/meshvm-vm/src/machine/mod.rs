@@ -3,6 +3,7 @@
 mod attribute;
 mod call;
 mod children;
+mod copies;
 mod delegation;
 mod fast_path;
 mod frames;
@@ -37,7 +38,7 @@ use crate::limits::INPUT_BYTES_MAX;
 use crate::module::Module;
 use crate::packing::Packer;
 use crate::value::{Span, Value};
-use crate::{Budget, Host, State, Step, Usage};
+use crate::{Budget, Host, OLDEST_VM_VERSION, State, Step, Usage, VM_VERSION};
 
 /// The stack starts with the output of earlier stops, followed by the globals and the frames.
 const OUTPUT_SLOT: usize = 0;
@@ -92,6 +93,7 @@ struct Interpreter {
     /// The heap length beyond which garbage is collected after the current instruction.
     collection_threshold: usize,
     lineage: children::Lineage,
+    top_levels: children::TopLevels,
     /// Present between `Flow::Fork` and the suspension.
     pending_fork: Option<children::PendingFork>,
     /// The payload of the join from which the stop has resumed, until it runs.
@@ -127,7 +129,7 @@ impl Machine {
         stop.read_set.clear();
         (stop.written_bytes, stop.written_name_bytes) = (0, 0);
         self.interpreter.packer.reset();
-        (self.interpreter.lineage, self.interpreter.pending_join) = Default::default();
+        (self.interpreter.lineage, self.interpreter.top_levels, self.interpreter.pending_join) = Default::default();
         // The interpreter loop counts gas in an `i64`.
         self.interpreter.budget = Budget { gas: budget.gas.min(i64::MAX as u64), ..budget };
     }
@@ -135,7 +137,23 @@ impl Machine {
     /// Prepares to run the top level of `module` and then `main(request)`, where `input` is the request's document.
     /// Any stop in progress is discarded.
     pub fn start(&mut self, module: &Arc<Module>, budget: Budget, input: Bytes) -> Result<(), StateError> {
+        self.start_with_version(module, budget, input, VM_VERSION)
+    }
+
+    /// Like [`Machine::start`]. All stops of the program, and of its children, have the results and the gas of `vm_version`.
+    ///
+    /// # Panics
+    /// If `vm_version` is not between [`OLDEST_VM_VERSION`] and [`VM_VERSION`].
+    pub fn start_with_version(
+        &mut self,
+        module: &Arc<Module>,
+        budget: Budget,
+        input: Bytes,
+        vm_version: u32,
+    ) -> Result<(), StateError> {
+        assert!((OLDEST_VM_VERSION..=VM_VERSION).contains(&vm_version), "VM version {vm_version} is not supported");
         self.prepare(module, budget);
+        self.interpreter.heap.vm_version = vm_version;
         if input.len() > INPUT_BYTES_MAX {
             return Err(StateError::InputTooLong { length: input.len() });
         }

@@ -5,7 +5,6 @@ use std::sync::{Arc, PoisonError};
 use bytes::Bytes;
 
 use super::{Flow, IDLE_BYTES_MAX, Interpreter, Machine};
-use crate::Budget;
 use crate::bytecode::PROGRAM_BYTES_MAX;
 use crate::collector::CopyOptions;
 use crate::fault::Result;
@@ -13,6 +12,7 @@ use crate::heap::{Heap, WORD_BYTES};
 use crate::module::snapshot::Snapshot;
 use crate::module::{LoadError, Module};
 use crate::value::{Kind, Value};
+use crate::{Budget, OLDEST_VM_VERSION};
 
 /// A top level that needs more gas runs in each program.
 const TOP_LEVEL_GAS_MAX: u64 = 100_000_000;
@@ -33,9 +33,9 @@ pub fn append_snapshot(bytes: &mut Vec<u8>) -> Result<(), LoadError> {
 fn encode_snapshot(mut module: Module) -> Option<Vec<u8>> {
     let address = module.truncate_entry_point()?;
     let (module, mut machine) = (Arc::new(module), Machine::new());
-    machine
-        .start(&module, Budget { gas: TOP_LEVEL_GAS_MAX, hops: 0 }, Bytes::from_static(meshvm_document::NIL))
-        .ok()?;
+    let (budget, input) = (Budget { gas: TOP_LEVEL_GAS_MAX, hops: 0 }, Bytes::from_static(meshvm_document::NIL));
+    // The compiler does not know the cluster's version, and the nodes of every supported release must accept the snapshot.
+    machine.start_with_version(&module, budget, input, OLDEST_VM_VERSION).ok()?;
     let interpreter = &mut machine.interpreter;
     loop {
         match interpreter.execute_until_flow(&module, &mut std::collections::BTreeMap::new(), 0) {

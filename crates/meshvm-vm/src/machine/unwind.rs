@@ -89,6 +89,9 @@ impl Interpreter {
     /// The outcome of a program that `fault` ends.
     pub(super) fn fail(&mut self, module: &Module, fault: Fault) -> Outcome {
         let mut outcome = self.build_outcome(Status::Failed);
+        if matches!(fault, Fault::Raised(_) | Fault::Exception { .. }) {
+            outcome.reads = self.get_exception_marker();
+        }
         let positions = match fault {
             Fault::Raised(exception) => self.heap.iterate_traceback(exception).take(16 * CALL_DEPTH_MAX).collect(),
             _ => self.frames.iter().map(|frame| (frame.function, frame.address)).collect(),

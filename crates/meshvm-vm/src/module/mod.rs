@@ -4,6 +4,7 @@ mod constant_text;
 mod constants;
 mod liveness;
 mod name;
+pub(crate) mod observed;
 mod operands;
 pub(crate) mod snapshot;
 pub(crate) mod specialize;
@@ -60,6 +61,10 @@ pub struct Module {
     code_bytes: usize,
     only_deletes: bool,
     pub(crate) functions: Vec<Function>,
+    /// The number of files, whose top levels are the first functions.
+    pub(crate) top_level_count: usize,
+    /// If the module can call `map_parallel`, the index of the function that calls `main`.
+    pub(crate) entry_caller: Option<usize>,
     pub(crate) constants: Vec<Value>,
     /// The objects that `constants` and `snapshot` refer to: the first words of every heap.
     pub(crate) shared_words: Vec<Value>,
@@ -183,6 +188,12 @@ impl Module {
         let has_builtin = |expected: &str| {
             program.constants.iter().any(|constant| matches!(constant, Constant::Builtin(name) if name == expected))
         };
+        let top_level_count = observed::count_top_levels(&functions);
+        let entry_caller = observed::find_entry_caller(&functions).filter(|_| has_builtin("_native.fork"));
+        if entry_caller.is_some() {
+            observed::select_import_flags(&mut functions[..top_level_count]);
+        }
+        observed::select_copy_returns(&mut functions);
         let has_read_set =
             !program.is_atomic && ["meshvm.put", "meshvm.put_many", "meshvm.delete"].into_iter().any(has_builtin);
         let adds_data = ["meshvm.put", "meshvm.put_many", "meshvm.update", "meshvm.add"].into_iter().any(has_builtin);
@@ -191,6 +202,8 @@ impl Module {
             hash: Self::compute_hash(bytes),
             code_bytes: CODE_EXPANSION_FACTOR * (bytes.len() - snapshot_bytes.len()),
             functions,
+            top_level_count,
+            entry_caller,
             attributes: program.constants.iter().map(get_attributes).collect(),
             texts: program.constants.iter().map(|constant| ConstantText::new(constant).unwrap_or_default()).collect(),
             builtins: pool.values.iter().map(|value| REGISTRY.get_builtin(*value)).collect(),

@@ -29,6 +29,8 @@ pub(crate) enum Opcode {
     LoadGlobal,
     /// `globals[target] = right`.
     StoreGlobal,
+    /// A `StoreGlobal` at which a top level begins or fails, in a module that can call `map_parallel`.
+    StoreImportFlag,
     LoadCell,
     CheckBound,
     /// Checks that `left` has the kind of `constant`, which has the attribute.
@@ -113,6 +115,8 @@ pub(crate) enum Opcode {
     /// Like `Call`, for the builtin that is the constant `next`.
     CallNative,
     Return,
+    /// A `Return` of a library function whose result may be a plain copy of its parameters.
+    ReturnCopy,
     Yield,
     /// A call that always leaves the inner loop.
     Control,

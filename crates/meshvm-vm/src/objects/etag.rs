@@ -104,6 +104,10 @@ impl Heap {
         self.unpack_etags(self.read_fields::<3>(value)?[METADATA_FIELD])
     }
 
+    pub(crate) fn has_etags(&self, value: Value) -> bool {
+        self.get_etags(value).is_ok_and(|etags| !etags.is_empty())
+    }
+
     pub(crate) fn set_etags(&mut self, container: Value, etags: &[Value]) -> Result<()> {
         let index = self.get_key_index(self.read_fields::<3>(container)?[METADATA_FIELD])?;
         self.store_metadata(container, index, etags)
@@ -150,18 +154,28 @@ impl Heap {
     }
 
     /// Follows the replacement of the content of `container` with that of `source`. It is then no plain copy of a record
-    /// that both came from.
+    /// of which both came from different versions.
     pub(crate) fn remove_replaced_etags(&mut self, container: Value, source: Value) -> Result<()> {
         let mut etags = self.get_etags(container)?;
         if etags.is_empty() {
             return Ok(());
         }
         for replacement in self.get_etags(source)? {
-            if let Some(index) = self.find_location(&etags, self.read_location_hash(replacement)?)? {
+            if let Some(index) = self.find_location(&etags, self.read_location_hash(replacement)?)?
+                && (self.vm_version == 1 || !self.have_same_content(etags[index], replacement)?)
+            {
                 etags.remove(index);
             }
         }
         self.set_etags(container, &etags)
+    }
+
+    fn have_same_content(&self, first: Value, second: Value) -> Result<bool> {
+        if first == second {
+            return Ok(true);
+        }
+        self.charge_bytes(first.to_span().length + second.to_span().length)?;
+        Ok(self.read_etag(first)?.content_hash == self.read_etag(second)?.content_hash)
     }
 
     /// Returns the new sequence `copy`. If it is a list, it gets the ETag of the first list in `sources` with one.

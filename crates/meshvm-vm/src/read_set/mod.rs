@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use self::key_range::KeyRange;
 pub(crate) use self::merge::ChildLogs;
-pub(crate) use self::partition::PartitionReads;
+pub(crate) use self::partition::{LastRead, PartitionReads, ScannedRange};
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::limits::READ_SET_BYTES_MAX;
@@ -45,9 +45,17 @@ pub(crate) struct Read {
     is_changed: bool,
     /// The number of scans of the partition up to and including this read. Each stop of a child counts as one.
     sequence_number: u64,
+    /// The children of one call read in no particular order. So this read replaces none of theirs, which have this many
+    /// sequence numbers up to its own. Zero if no such read can cover the same key.
+    concurrent_count: u32,
 }
 
 impl Read {
+    /// The sequence number that precedes those of the reads that are concurrent with this one, if there are any.
+    pub(crate) fn get_concurrency_floor(&self) -> Option<u64> {
+        (self.concurrent_count > 0).then(|| self.sequence_number.saturating_sub(self.concurrent_count.into()))
+    }
+
     fn add_own_write(&mut self, difference: u64) {
         self.digest = self.digest.wrapping_add(difference);
         self.is_changed |= difference != 0;

@@ -17,7 +17,16 @@ const GET_BYTES: usize = 17;
 const STOP_READ_BYTES_MAX: usize = 4 * READ_SET_BYTES_MAX;
 
 /// The range of a scan, and the writes of this stop that its digest lacks.
-type ScannedRange<'a> = (&'a KeyRange, &'a OwnWrites);
+pub(crate) type ScannedRange<'a> = (&'a KeyRange, &'a OwnWrites);
+
+/// The last read of a key.
+pub(crate) struct LastRead<'a> {
+    pub read: &'a mut Read,
+    /// Present if that is a scan.
+    pub range: Option<ScannedRange<'a>>,
+    /// The digest of the last `get` of the key, even if a scan has followed it.
+    pub get_digest: Option<u64>,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct PartitionReads {
@@ -58,7 +67,7 @@ impl PartitionReads {
     }
 
     fn new_read(&self, digest: u64) -> Read {
-        Read { digest, is_current: true, is_changed: true, sequence_number: self.scan_count }
+        Read { digest, is_current: true, is_changed: true, sequence_number: self.scan_count, concurrent_count: 0 }
     }
 
     /// Beyond the limit, removes the scans that later ones cover. If that is not enough, forgets the current reads. They
@@ -79,16 +88,25 @@ impl PartitionReads {
         Ok(())
     }
 
-    /// The last read of `key`, and its range if it is a scan. The gas also covers [`Self::record_write`].
-    pub(crate) fn find_last_read(
-        &mut self,
-        heap: &Heap,
-        key: &str,
-    ) -> Result<Option<(&mut Read, Option<ScannedRange<'_>>)>> {
+    /// The gas also covers [`Self::record_write`].
+    pub(crate) fn find_last_read(&mut self, heap: &Heap, key: &str) -> Result<Option<LastRead<'_>>> {
         let get = self.gets.find_last(heap, hash_bytes(key.as_bytes()))?.map(|read| (read, None));
         let scan = self.scans.find_last(heap, key.as_bytes())?;
         let scan = scan.map(|(Scan { range, read }, own_writes)| (read, Some((&*range, own_writes))));
-        Ok(get.into_iter().chain(scan).max_by_key(|(read, range)| (read.sequence_number, range.is_none())))
+        let get_digest = get.as_ref().map(|(read, _)| read.digest);
+        let last = get.into_iter().chain(scan).max_by_key(|(read, range)| (read.sequence_number, range.is_none()));
+        Ok(last.map(|(read, range)| LastRead { read, range, get_digest }))
+    }
+
+    /// Calls `visit` for the scans of `key` whose sequence numbers exceed the [`Read::get_concurrency_floor`] `floor`.
+    pub(crate) fn visit_concurrent_scans(
+        &mut self,
+        heap: &Heap,
+        key: &str,
+        floor: u64,
+        visit: impl FnMut(&mut Read, ScannedRange<'_>) -> Result<()>,
+    ) -> Result<()> {
+        self.scans.visit_concurrent(heap, key.as_bytes(), floor, visit)
     }
 
     /// Follows the program's own write of `key`, which thereby neither causes nor hides a conflict.
@@ -113,10 +131,10 @@ impl PartitionReads {
 
     fn encode_selected(&mut self, heap: &Heap, is_selected: fn(&Read) -> bool, output: &mut Vec<u8>) -> Result<()> {
         for (key_hash, read) in self.gets.iterate().filter(|(_, read)| is_selected(read)) {
-            Entry::append_get(read.sequence_number, *key_hash, read.digest, output);
+            Entry::append_get(*key_hash, read, output);
         }
         for Scan { range, read } in self.scans.finish(heap, is_selected)? {
-            Entry::append_scan(read.sequence_number, range, read.digest, output);
+            Entry::append_scan(range, read, output);
         }
         Ok(())
     }
@@ -124,10 +142,8 @@ impl PartitionReads {
     /// Adds the entries of `bytes`, which replace earlier ones.
     pub(super) fn decode_entries(&mut self, heap: &Heap, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
-            let Entry { sequence_number, subject, digest } =
-                Entry::take(&mut bytes).ok_or_else(new_corruption_error)?;
-            let read = Read { digest, is_current: false, is_changed: false, sequence_number };
-            self.scan_count = self.scan_count.max(sequence_number);
+            let Entry { subject, read } = Entry::take(&mut bytes).ok_or_else(new_corruption_error)?;
+            self.scan_count = self.scan_count.max(read.sequence_number);
             match subject {
                 Subject::Key(key_hash) => self.gets.insert_decoded(heap, key_hash, read)?,
                 Subject::Range(range) => self.scans.insert_decoded(heap, Scan { range, read })?,

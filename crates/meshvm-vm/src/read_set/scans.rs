@@ -1,13 +1,14 @@
 //! The scans of one partition, and the search for the last one that covers a key.
 
-use std::collections::BTreeMap;
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use smallvec::SmallVec;
 
 use super::key_range::{Bound, KeyRange};
 use super::own_writes::OwnWrites;
-use super::{LINEAR_SEARCH_COUNT_MAX, Read};
+use super::{LINEAR_SEARCH_COUNT_MAX, Read, ScannedRange};
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 
@@ -16,7 +17,7 @@ const DECODING_GAS: usize = 5;
 /// The cost of one insertion into a tree, or of one search in it.
 const TREE_GAS: usize = 20;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Scan {
     pub range: KeyRange,
     pub read: Read,
@@ -75,10 +76,16 @@ impl Segments {
         (key < &end[..]).then_some(*index)
     }
 
-    /// The ascending indexes of the scans that later ones do not cover completely.
-    fn list_scans(&self) -> Vec<usize> {
+    /// The ascending indexes of the `scans`, which have all been inserted, that later ones do not replace completely.
+    fn list_scans(&self, scans: &[impl Borrow<Scan>]) -> Vec<usize> {
         let segments = self.single.iter().map(|(_, segment)| segment).chain(self.tree.values());
         let mut indexes: Vec<_> = segments.map(|(_, index)| *index).collect();
+        let get_floor = |index: &usize| scans[*index].borrow().read.get_concurrency_floor();
+        let floors: BTreeSet<_> = indexes.iter().filter_map(get_floor).collect();
+        if !floors.is_empty() {
+            indexes
+                .extend((0..scans.len()).filter(|index| get_floor(index).is_some_and(|floor| floors.contains(&floor))));
+        }
         indexes.sort_unstable();
         indexes.dedup();
         indexes
@@ -133,7 +140,7 @@ impl Scans {
     /// Removes the scans that later ones cover completely, and those that `is_retained` rejects.
     pub(super) fn retain(&mut self, heap: &Heap, is_retained: impl Fn(&Scan) -> bool) -> Result<()> {
         self.rebuild_segments(heap)?;
-        let (mut visible, mut indexes) = (self.segments.list_scans().into_iter().peekable(), 0..);
+        let (mut visible, mut indexes) = (self.segments.list_scans(&self.scans).into_iter().peekable(), 0..);
         self.scans.retain(|scan| {
             indexes.next().is_some_and(|index| visible.next_if_eq(&index).is_some()) && is_retained(scan)
         });
@@ -151,6 +158,34 @@ impl Scans {
 
     /// The last scan that covers `key`. The gas also covers [`Self::record_write`].
     pub(super) fn find_last(&mut self, heap: &Heap, key: &[u8]) -> Result<Option<(&mut Scan, &OwnWrites)>> {
+        Ok(self.find_last_index(heap, key)?.map(|index| (&mut self.scans[index], &self.own_writes)))
+    }
+
+    /// Calls `visit` for the scans that cover `key`, and whose sequence numbers exceed `floor`.
+    pub(super) fn visit_concurrent(
+        &mut self,
+        heap: &Heap,
+        key: &[u8],
+        floor: u64,
+        mut visit: impl FnMut(&mut Read, ScannedRange<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let Some(last_index) = self.find_last_index(heap, key)? else { return Ok(()) };
+        for Scan { range, read } in
+            self.scans[..=last_index].iter_mut().rev().take_while(|scan| scan.read.sequence_number > floor)
+        {
+            heap.charge(2)?;
+            if &range.start[..] <= key && key < &range.end[..] {
+                visit(read, (range, &self.own_writes))?;
+                if read.concurrent_count == 0 {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn find_last_index(&mut self, heap: &Heap, key: &[u8]) -> Result<Option<usize>> {
         if self.scans.is_empty() {
             return Ok(None);
         }
@@ -158,11 +193,10 @@ impl Scans {
         if self.unindexed_count > 0 && self.visited_count > LINEAR_SEARCH_COUNT_MAX * self.unindexed_count {
             self.rebuild_segments(heap)?;
         }
-        let index = match self.segments.find_scan(key) {
-            None => self.search_unindexed(heap, key)?,
-            index => index,
-        };
-        Ok(index.map(|index| (&mut self.scans[index], &self.own_writes)))
+        match self.segments.find_scan(key) {
+            None => self.search_unindexed(heap, key),
+            index => Ok(index),
+        }
     }
 
     fn search_unindexed(&mut self, heap: &Heap, key: &[u8]) -> Result<Option<usize>> {
@@ -205,6 +239,6 @@ impl Scans {
         }
         let mut segments = Segments::default();
         selected.iter().enumerate().try_for_each(|(index, scan)| segments.insert(heap, &scan.range, index))?;
-        Ok(segments.list_scans().into_iter().map(|index| selected[index]).collect())
+        Ok(segments.list_scans(&selected).into_iter().map(|index| selected[index]).collect())
     }
 }

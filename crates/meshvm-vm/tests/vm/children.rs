@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use meshvm_vm::{Budget, Fork, Join, Outcome, StateError, Status, Step, Usage};
+use meshvm_vm::{Budget, Fork, Join, Outcome, ProgramError, State, StateError, Status, Step, Usage};
 
 use crate::support::{Runner, format_result, parse_json};
 
@@ -35,14 +35,14 @@ def conflicts(key):
     return False
 ";
 
-fn create_runner(body: &str) -> Runner {
+pub(crate) fn create_runner(body: &str) -> Runner {
     Runner::new(&format!("{HEADER}\ndef main(request):{body}"))
 }
 
 /// For `run_writer(statements)`, another program executes those at the partition `a`.
-fn run_tree(runner: &mut Runner) -> Outcome {
+pub(crate) fn run_tree(runner: &mut Runner) -> Outcome {
+    runner.start("null");
     let Runner { machine, module, budget, partitions, .. } = runner;
-    machine.start(module, *budget, parse_json("null")).unwrap();
     let outcome = machine.run_tree(module, *budget, &mut |machine, partition| {
         if let Some(statements) = partition.strip_prefix("writer: ") {
             let mut writer = crate::new_runner(&format!("hop('a'); {statements}"));
@@ -353,15 +353,126 @@ fn earlier_read_of_the_parent_hides_no_conflict_between_its_children() {
 }
 
 #[test]
-fn scan_of_a_child_follows_the_reads_of_children_with_lower_indexes() {
-    for (first, second) in [("'scan'", "'scan'"), ("'get', 'k'", "'scan'"), ("'scan'", "'get', 'k'")] {
-        for (later_writer, expected) in [("pass", "false"), ("put('k', 6)", "true")] {
+fn read_of_a_child_hides_no_outdated_read_of_its_sibling() {
+    let reads = ["'scan'", "'scan', 'k'", "'get', 'k'"];
+    for (first, second) in reads.into_iter().flat_map(|first| reads.map(|second| (first, second))) {
+        for (writer, later_writer, reread, expected) in [
+            ("pass", "pass", "pass", "false"),
+            ("put(\"k\", 5)", "pass", "pass", "true"),
+            ("pass", "put('k', 6)", "pass", "true"),
+            ("put(\"k\", 5)", "put('k', 6)", "pass", "true"),
+            ("put(\"k\", 5)", "pass", "get('k'); hop('a')", "false"),
+            ("put(\"k\", 5)", "pass", "scan('k'); hop('a')", "false"),
+        ] {
             let body = format!(
-                " map_parallel(execute, [[['hop', 'a'], [{first}], ['hop', 'writer: put(\"k\", 5)']], \
-                 [['hop', 'a'], [{second}]]]); run_writer({later_writer:?}); return conflicts('k')"
+                " map_parallel(execute, [[['hop', 'a'], [{first}], ['hop', 'writer: {writer}']], \
+                 [['hop', 'a'], [{second}]]]); run_writer({later_writer:?}); {reread}; return conflicts('k')"
             );
             assert_eq!(evaluate(&body), expected, "{body}");
         }
+    }
+}
+
+#[test]
+fn concurrent_scans_survive_own_writes_and_compactions() {
+    for (writer, expected) in [("pass", "false"), ("put(\"k\", 5)", "true")] {
+        let body = format!(
+            "
+    map_parallel(execute, [[['hop', 'a'], ['scan', 'k'], ['hop', 'writer: {writer}']], [['hop', 'a'], ['scan']]])
+    for _ in range(200):
+        hop('a'); add('k/1', 'n', 1); get('other')
+    hop('a')
+    return conflicts('k')"
+        );
+        assert_eq!(evaluate(&body), expected, "{body}");
+    }
+}
+
+#[test]
+fn uncatchable_error_of_a_descendant_ends_the_program() {
+    for (statement, expected) in [
+        ("'a'.encode('utf-16-le')", "UnsupportedError: child 1 of 2: child 0 of 1: "),
+        ("[0] * 10**9", "MemoryError: child 1 of 2: child 0 of 1: "),
+        ("raise MemoryError('own')", "\"caught\""),
+    ] {
+        let body = format!(
+            "
+    try:
+        map_parallel(delegate, [-1, 1], return_exceptions=True)
+    except BaseException:
+        pass
+    return 'caught'
+def delegate(item):
+    return map_parallel(fail, [check(item)], return_exceptions=True)[0].type
+def fail(item):
+    {statement}"
+        );
+        let outcome = run_tree(&mut create_runner(&body));
+        assert!(format_result(&outcome).starts_with(expected), "{statement}: {outcome:?}");
+        if let Some(error) = outcome.error {
+            assert_eq!(outcome.status, Status::Failed);
+            assert_eq!(
+                Vec::from_iter(error.traceback.iter().map(|frame| &frame.function)),
+                ["main", "delegate", "fail"]
+            );
+        }
+    }
+}
+
+#[test]
+fn failure_that_the_host_reports_for_a_child_ends_the_program() {
+    let Runner { mut machine, module, budget, .. } = create_runner(" map_parallel(double, [1], True)");
+    machine.start(&module, budget, parse_json("null")).unwrap();
+    let Step::Hopped(state) = machine.run(&mut BTreeMap::new(), u64::MAX) else { panic!("the program must fork") };
+    let mut join = Join::new(Fork::split(&state.image).unwrap().parent).unwrap();
+    let (type_name, message) = ("InternalError".to_owned(), "panic".to_owned());
+    let error = Some(ProgramError { type_name, message, traceback: Vec::new(), limit: None, partition: None });
+    join.add_outcome(Outcome { error, ..Outcome::new(Status::Failed, Usage::default()) });
+    machine.resume(&module, budget, &State { image: join.finish(), ..state }).unwrap();
+    let Step::Finished(outcome) = machine.run(&mut BTreeMap::new(), u64::MAX) else { panic!("the program must end") };
+    assert_eq!(format_result(&outcome), "InternalError: child 0 of 1: panic");
+}
+
+#[test]
+fn child_runs_the_packages_of_its_function() {
+    let modules = [
+        ("shop/__init__.py", "from . import billing\nbilling.PERCENT = 20"),
+        ("shop/billing.py", "PERCENT = 0\ndef add_tax(cents): return cents + PERCENT"),
+    ];
+    let body = "from shop import billing; return map_parallel(billing.add_tax, [100, 500])";
+    assert_eq!(evaluate_with_modules(body, &modules), "[120,520]");
+}
+
+#[test]
+fn child_has_neither_the_output_nor_the_partition_of_a_top_level() {
+    let body =
+        " return map_parallel(f, [1, 2], True)[1].type\ndef f(item): print(item); get('k')\nprint('top'); hop('a')";
+    let outcome = run_tree(&mut create_runner(body));
+    assert_eq!((format_result(&outcome).as_str(), outcome.output.as_str()), ("\"RuntimeError\"", "top\n1\n2\n"));
+}
+
+#[test]
+fn top_level_that_a_child_cannot_repeat_ends_the_program() {
+    let call = "return map_parallel(f, [1, 2], return_exceptions=True)";
+    for (statements, top_level, expected, write_count) in [
+        ("pass", "hop('a'); add('k', 'n', 1)", "after the top level of the main file has written a record", 1),
+        ("put('k', 1)", "hop('a'); VALUE = get('k')", "a record that a top level reads has changed", 1),
+        ("put('k', 1)", "hop('a'); VALUE = scan()", "a record that a top level reads has changed", 1),
+    ] {
+        let outcome = run_tree(&mut create_runner(&format!(" {statements}; {call}\ndef f(item): pass\n{top_level}")));
+        let message = format_result(&outcome);
+        assert!(message.starts_with("UnsupportedError: ") && message.contains(expected), "{top_level}: {message}");
+        assert_eq!(outcome.usage.write_count, write_count, "{top_level}");
+    }
+    let header = "from meshvm import add, get, hop\n";
+    for (statements, module, expected) in [
+        ("pass", "hop('a'); add('k', 'n', 1)", "the top level of rates.py cannot write a record in a child"),
+        ("try: import rates\n except KeyError: pass", "raise KeyError", "rates.py has raised an exception"),
+        ("from meshvm import hop; hop('a'); import rates", "get('k')", "RuntimeError: child 0 of 2: data access"),
+    ] {
+        let body = format!("{statements}\n {call}\ndef f(item): import rates");
+        let message = evaluate_with_modules(&body, &[("rates.py", &format!("{header}{module}"))]);
+        assert!(message.contains(expected), "{module}: {message}");
     }
 }
 

@@ -2,7 +2,7 @@
 
 use meshvm_vm::{Outcome, Step, read_summary};
 
-use crate::support::{Runner, format_result, parse_json};
+use crate::support::{Runner, format_result};
 
 const HEADER: &str = "
 import copy
@@ -43,7 +43,7 @@ pub(crate) fn create_runner(body: &str) -> Runner {
 
 /// For `run_writer(statements)`, another program executes those at the partition `a`, and the first one continues there.
 pub(crate) fn run_with_writer(runner: &mut Runner, request: &str) -> Outcome {
-    runner.machine.start(&runner.module, runner.budget, parse_json(request)).unwrap();
+    runner.start(request);
     let mut partition = String::new();
     loop {
         let state = match runner.machine.run(runner.partitions.entry(partition).or_default(), u64::MAX) {

@@ -11,8 +11,11 @@ mod images;
 mod interleaving;
 mod limits;
 mod mutation;
+mod random_copies;
 mod random_heaps;
 mod random_interleavings;
+mod random_top_levels;
+mod random_trees;
 mod read_set_costs;
 mod records;
 mod resource_bounds;
@@ -22,6 +25,7 @@ mod support;
 mod unreadable_state;
 mod unsupported;
 mod verifier;
+mod versions;
 
 use std::sync::Arc;
 

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::support::{Partition, load_module, parse_json};
+use crate::support::{Partition, get_seed_count, load_module, parse_json};
 
 /// Executes the operations of each stop, and prints whether each has conflicted.
 const SOURCE: &str = "
@@ -111,6 +111,8 @@ struct Knowledge {
     /// `None` once the program has merged its own write with a version that it has not read.
     count: Option<Option<i64>>,
     is_from_get: bool,
+    /// Whether any read of it, not only the last one, was a `get`.
+    has_get: bool,
 }
 
 struct Program {
@@ -138,19 +140,22 @@ impl Program {
     ) -> Result<(), &'static str> {
         let Operation { name, key, number, .. } = *operation;
         for key in operation.list_read_keys(counts) {
-            let knowledge = Knowledge { count: Some(counts.get(key).copied()), is_from_get: name == "get" };
+            let has_get = name == "get" || self.knowledge.get(&(partition, key)).is_some_and(|earlier| earlier.has_get);
+            let knowledge = Knowledge { count: Some(counts.get(key).copied()), is_from_get: name == "get", has_get };
             self.knowledge.insert((partition, key), knowledge);
         }
         let (stored, knowledge) = (counts.get(key).copied(), self.knowledge.get_mut(&(partition, key)));
         let is_stale = knowledge.as_ref().is_some_and(|knowledge| knowledge.count != Some(stored));
         let is_from_get = knowledge.as_ref().is_some_and(|knowledge| knowledge.is_from_get);
         let is_put = name.starts_with("put");
-        let would_lose_update = is_stale && (is_put || (name == "delete" && is_from_get && stored.is_some()));
+        let has_get = knowledge.as_ref().is_some_and(|knowledge| knowledge.has_get);
+        let is_checked = is_put || (name == "delete" && has_get && stored.is_some());
+        let would_lose_update = is_stale && is_checked;
         if has_conflicted {
             statistics.prevented_loss_count += usize::from(would_lose_update);
             statistics.other_conflict_count += usize::from(!would_lose_update);
             let is_allowed = would_lose_update
-                || (is_put && knowledge.is_some() && !is_from_get)
+                || (is_checked && knowledge.is_some() && !is_from_get)
                 || (has_fillers && (is_put || name == "delete"));
             return if is_allowed { Ok(()) } else { Err("false conflict") };
         }
@@ -175,7 +180,7 @@ fn run_seeds(
     operation_count_max: usize,
     has_fillers: bool,
 ) -> Statistics {
-    let seed_count = std::env::var("SEED_COUNT").map_or(default_seed_count, |count| count.parse().unwrap());
+    let seed_count = get_seed_count(default_seed_count);
     let (module, mut machine, mut statistics) = (load_module(SOURCE), Machine::new(), Statistics::default());
     let run_stop = |machine: &mut Machine, records: &mut Partition| match machine.run(records, u64::MAX) {
         Step::Hopped(state) => state,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshvm_vm::{Budget, Machine, Module, Outcome, State, Step, read_summary, unpack_image};
+use meshvm_vm::{Budget, Machine, Module, Outcome, State, Step, VM_VERSION, read_summary, unpack_image};
 
 pub(crate) type Partition = BTreeMap<String, Vec<u8>>;
 
@@ -13,6 +13,7 @@ pub(crate) struct Runner {
     pub machine: Machine,
     pub budget: Budget,
     pub slice_gas: u64,
+    pub vm_version: u32,
     pub partitions: BTreeMap<String, Partition>,
     /// The state at each hop of the last run.
     pub states: Vec<State>,
@@ -25,6 +26,7 @@ impl Runner {
             machine: Machine::new(),
             budget: Budget::default(),
             slice_gas: u64::MAX,
+            vm_version: VM_VERSION,
             partitions: BTreeMap::new(),
             states: Vec::new(),
         }
@@ -32,8 +34,12 @@ impl Runner {
 
     /// `request` is JSON.
     pub(crate) fn run(&mut self, request: &str) -> Outcome {
-        self.machine.start(&self.module, self.budget, parse_json(request)).unwrap();
+        self.start(request);
         self.run_to_end(String::new())
+    }
+
+    pub(crate) fn start(&mut self, request: &str) {
+        self.machine.start_with_version(&self.module, self.budget, parse_json(request), self.vm_version).unwrap();
     }
 
     /// Continues the stop that `machine` has begun at `partition`.
@@ -51,6 +57,11 @@ impl Runner {
             }
         }
     }
+}
+
+/// `SEED_COUNT` of the environment, or `default_count`.
+pub(crate) fn get_seed_count(default_count: u64) -> u64 {
+    std::env::var("SEED_COUNT").map_or(default_count, |count| count.parse().unwrap())
 }
 
 pub(crate) fn compile(source: &str) -> Vec<u8> {

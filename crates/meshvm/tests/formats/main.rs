@@ -11,6 +11,7 @@ mod stopped_clusters;
 mod stored_jobs;
 #[path = "../support/mod.rs"]
 mod support;
+mod vm_versions;
 
 use std::cell::RefCell;
 use std::fs::{self, File};

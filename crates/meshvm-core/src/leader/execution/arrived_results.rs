@@ -124,7 +124,7 @@ impl StopRunner<'_> {
         let document = match &operands.combined {
             Some(combined) => {
                 let input = encode_operands(&combined.document, operands.get_value());
-                match RunningStop::start_unpacked(combiner, &[], input, &mut self.services.runtime) {
+                match RunningStop::start_unpacked(combiner, &[], input, &mut self.services.runtime, context) {
                     Ok(stop) => return Ok(Some((stop, operands))),
                     Err(message) => Err(create_error("InvalidState", message).into()),
                 }

@@ -188,7 +188,7 @@ impl StopRunner<'_> {
         context: &Context,
     ) -> Result<RunningStop, ProgramError> {
         let stop = match arrival.cause {
-            ArrivalCause::Launch(_) => RunningStop::start(job, state, &mut self.services.runtime),
+            ArrivalCause::Launch(_) => RunningStop::start(job, state, &mut self.services.runtime, context),
             ArrivalCause::Transfer { .. } => RunningStop::resume(job, state, &mut self.services.runtime),
         };
         let mut stop = stop.map_err(|message| create_error("InvalidState", message))?;

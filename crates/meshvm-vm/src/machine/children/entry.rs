@@ -5,14 +5,11 @@ use serde::{Deserialize, Serialize};
 use crate::bytecode::Instruction;
 use crate::fault::{Result, exception, new_corruption_error};
 use crate::machine::{Flow, GLOBALS_START, Interpreter};
+use crate::module::observed::{ENTRY_CALLER_NAME, TOP_LEVEL_NAME};
 use crate::module::{Module, QualifiedName};
 use crate::native::Arguments;
 use crate::value::{Kind, Value};
 
-/// The name of the function that runs the top level of a file.
-const TOP_LEVEL_NAME: &str = "<module>";
-/// The function of the compiler's library that calls `main`, or the function of a child, after the top level.
-const ENTRY_CALLER_NAME: &str = "call_entry";
 /// The cost of comparing the name of one function.
 const NAME_GAS: usize = 8;
 const INSTRUCTIONS_PER_GAS: usize = 4;
@@ -33,7 +30,7 @@ pub(super) struct ChildEntry {
     global: Option<usize>,
 }
 
-fn get_name(module: &Module, function: usize) -> QualifiedName<'_> {
+pub(super) fn get_name(module: &Module, function: usize) -> QualifiedName<'_> {
     QualifiedName::parse(module.functions.get(function).map_or("", |function| &function.code.name))
 }
 
@@ -47,12 +44,22 @@ impl Interpreter {
     ) -> Result<Flow> {
         let result = match (native, self.lineage.child.map(|child| child.entry)) {
             (ChildNative::Fork, _) => return self.prepare_fork(module, arguments).map(|()| Flow::Fork),
-            (ChildNative::GetInitializer, Some(entry)) => self.find_initializer(module, entry)?,
-            (ChildNative::GetInitializer, None) => Value::NONE,
-            (ChildNative::GetEntry, Some(entry)) => self.load_entry(module, entry)?.to_option().ok_or_else(|| {
-                let name = get_name(module, entry.definition).path;
-                exception!(NameError, "the top level of a child has not defined the function '{name}'")
-            })?,
+            (ChildNative::GetInitializer, Some(entry)) if self.heap.vm_version == 1 => {
+                self.find_initializer(module, entry)?
+            }
+            (ChildNative::GetInitializer, _) => self.top_levels.take_pending_import(),
+            (ChildNative::GetEntry, _) if self.top_levels.has_pending_import() => {
+                // `call_entry` runs one initializer, so it starts again for each further one.
+                self.get_frame_mut().address = 0;
+                return Ok(Flow::Continue);
+            }
+            (ChildNative::GetEntry, Some(entry)) => {
+                let function = self.load_entry(module, entry)?.to_option().ok_or_else(|| {
+                    let name = get_name(module, entry.definition).path;
+                    exception!(NameError, "the top level of a child has not defined the function '{name}'")
+                })?;
+                self.finish_replay().map(|()| function)?
+            }
             (ChildNative::GetEntry, None) => arguments[0],
         };
         Ok(self.complete_call(result))
@@ -68,8 +75,8 @@ impl Interpreter {
         }
     }
 
-    /// Returns the function that imports the file of `entry`, or `None`. The parent may have imported that file within a
-    /// function.
+    /// For VM version 1, returns the function that imports the file of `entry`, or `None`. The parent may have imported that
+    /// file within a function.
     fn find_initializer(&self, module: &Module, entry: ChildEntry) -> Result<Value> {
         let file = get_name(module, entry.definition).file;
         if file.is_none() || (entry.global.is_some() && self.load_entry(module, entry)? != Value::UNBOUND) {
@@ -102,7 +109,7 @@ impl Interpreter {
             .filter(|(_, name)| top_levels.clone().any(|top_level| top_level.file == name.file))
             .max_by_key(|(_, name)| name.file.is_some());
         let initial = module.snapshot.as_ref().and_then(|snapshot| snapshot.stack.get(GLOBALS_START + global));
-        // A child runs only the top levels of the main file and of the file of its function.
+        // A child of any VM version runs the top levels of the main file and of the file of its function.
         let has_same_value = |file| {
             initial == Some(&self.stack[GLOBALS_START + global])
                 || writers.iter().all(|writer| writer.path == TOP_LEVEL_NAME && [None, file].contains(&writer.file))

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::entry::ChildEntry;
-use super::{Child, Suspension, encode};
+use super::{Child, Suspension, VERSION_2_MARKER, encode};
 use crate::Budget;
 use crate::fault::{Fault, Result, exception};
 use crate::limits::{CHILD_COUNT_MAX, CHILD_DEPTH_MAX, CHILD_DOCUMENTS_BYTES_MAX, RESULT_BYTES_MAX};
@@ -71,6 +71,7 @@ impl Interpreter {
                 "map_parallel() cannot be called at the top level, which each child runs again; call it from main"
             ));
         }
+        self.check_top_levels(module)?;
         let entry = self.find_entry(module, function)?;
         if self.lineage.child.is_some_and(|child| usize::from(child.depth) >= CHILD_DEPTH_MAX) {
             return Err(exception!(
@@ -124,7 +125,10 @@ impl Interpreter {
             entry,
             inherited_read_bytes: self.stop.read_set.log.len(),
         };
-        let child_start = Bytes::from([&encode(&child)[..], &self.stop.read_set.log].concat());
+        let prefix = (self.heap.vm_version >= 2)
+            .then(|| [VERSION_2_MARKER, &self.top_levels.prepare_replay().encode()].concat());
+        let child_start =
+            Bytes::from([&prefix.unwrap_or_default()[..], &encode(&child), &self.stop.read_set.log].concat());
         (Suspension::Fork { child_count: items.len() as u32, returns_exceptions }, encode(&(child_start, items)))
     }
 }

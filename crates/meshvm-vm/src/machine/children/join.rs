@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Suspension, Trailer, encode};
+use super::{CATCHABLE_MARKER, Suspension, Trailer, encode};
 use crate::fault::{Fault, Result, exception, new_corruption_error};
 use crate::limits::{CHILD_DOCUMENTS_BYTES_MAX, OUTPUT_BYTES_MAX};
 use crate::machine::image::Image;
@@ -30,8 +30,15 @@ enum ChildResult {
 enum Verdict {
     Return(Vec<ChildResult>),
     RaiseSizeError,
-    Raise { index: usize, error: ChildResult },
-    Exhaust { status: Status, error: ProgramError },
+    Raise {
+        index: usize,
+        error: ChildResult,
+    },
+    /// A child has exhausted a budget, or has failed with an error that no program can catch.
+    Exhaust {
+        status: Status,
+        error: ProgramError,
+    },
     Cancel,
 }
 
@@ -45,6 +52,7 @@ struct Payload {
 /// Takes bounded memory, whatever the children have returned.
 pub struct Join {
     parent: Bytes,
+    vm_version: u32,
     child_count: usize,
     returns_exceptions: bool,
     added_count: usize,
@@ -57,10 +65,12 @@ pub struct Join {
 impl Join {
     /// `parent` is a [`super::Fork::parent`].
     pub fn new(parent: Bytes) -> Result<Self, StateError> {
-        let Suspension::Fork { child_count, returns_exceptions } = Image::parse(&parent)?.trailer.suspension else {
+        let image = Image::parse(&parent)?;
+        let Suspension::Fork { child_count, returns_exceptions } = image.trailer.suspension else {
             return Err(StateError::Corrupt { part: "fork" });
         };
         Ok(Self {
+            vm_version: image.get_vm_version(),
             parent,
             child_count: child_count as usize,
             returns_exceptions,
@@ -80,7 +90,7 @@ impl Join {
         (self.added_count < self.child_count).then_some(self.added_count)
     }
 
-    pub fn add_outcome(&mut self, Outcome { status, value, error, usage, output, reads, .. }: Outcome) {
+    pub fn add_outcome(&mut self, Outcome { status, value, error, usage, output, mut reads, .. }: Outcome) {
         let (index, Payload { verdict, output: all_output, reads: all_reads }) = (self.added_count, &mut self.payload);
         self.added_count += 1;
         self.usage.gas_used = self.usage.gas_used.saturating_add(usage.gas_used);
@@ -89,10 +99,18 @@ impl Join {
         if all_output.len() <= OUTPUT_BYTES_MAX {
             all_output.push_str(&output);
         }
+        let is_catchable = match self.vm_version {
+            1 => !matches!(status, Status::GasExhausted | Status::HopsExhausted),
+            _ if error.is_some() && reads.starts_with(CATCHABLE_MARKER) => {
+                reads = reads.slice(CATCHABLE_MARKER.len()..);
+                true
+            }
+            _ => false,
+        };
         all_reads.push(reads);
         let result = match (value, error) {
             (Some(value), _) => ChildResult::Value(value),
-            (None, Some(error)) if matches!(status, Status::GasExhausted | Status::HopsExhausted) => {
+            (None, Some(error)) if !is_catchable => {
                 if !matches!(verdict, Verdict::Exhaust { .. } | Verdict::Cancel) {
                     let message = format!("child {index} of {}: {}", self.child_count, error.message);
                     *verdict = Verdict::Exhaust { status, error: ProgramError { message, ..error } };

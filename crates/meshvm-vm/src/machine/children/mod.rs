@@ -7,6 +7,7 @@
 mod entry;
 mod fork;
 mod join;
+mod top_levels;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,12 +18,18 @@ pub use self::fork::Fork;
 pub(super) use self::fork::PendingFork;
 pub use self::join::Join;
 pub(super) use self::join::read_child_output;
+pub(super) use self::top_levels::TopLevels;
 use super::{Interpreter, Machine, StateError};
 use crate::module::Module;
-use crate::{Budget, Outcome};
+use crate::{Budget, Outcome, Status};
 
 /// The gas for preparing the read set of a child that has ended, which is not charged to it.
 const FINAL_READ_SET_GAS: u64 = 1 << 32;
+/// From VM version 2 on, begins the [`Outcome::reads`] of a child that has failed with an exception that `except` could have
+/// caught. Any other failure, also one that the host reports, ends the parent too.
+const CATCHABLE_MARKER: &[u8] = &[1];
+/// Begins a [`Fork::child_start`] of VM version 2, and is followed by the [`TopLevels`]. [`Child::depth`] is never zero.
+const VERSION_2_MARKER: &[u8] = &[0];
 
 /// A program's position in its tree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,8 +82,9 @@ impl Trailer {
         Self { lineage: Lineage { child: None, fork_count: 0 }, has_partition: true, suspension: Suspension::Hop };
 
     /// Returns what follows the heap in an image.
-    pub(super) fn encode_suffix(&self, partition: &str, payload: &[u8]) -> Vec<u8> {
-        [partition.as_bytes(), &encode(self), payload].concat()
+    pub(super) fn encode_suffix(&self, partition: &str, top_levels: Option<&[u8]>, payload: &[u8]) -> Vec<u8> {
+        let top_levels = top_levels.map(|bytes| encode(&bytes)).unwrap_or_default();
+        [partition.as_bytes(), &encode(self), &top_levels, payload].concat()
     }
 }
 
@@ -93,10 +101,16 @@ impl Machine {
         child_start: &[u8],
         item: Bytes,
     ) -> Result<(), StateError> {
-        let (child, read_log): (Child, _) =
-            postcard::take_from_bytes(child_start).map_err(|_| StateError::Corrupt { part: "fork" })?;
-        self.start(module, child.budget, item)?;
-        self.interpreter.lineage.child = Some(child);
+        let decoded = match child_start.strip_prefix(VERSION_2_MARKER) {
+            Some(bytes) => {
+                postcard::take_from_bytes(bytes).map(|((top_levels, child), rest)| (2, top_levels, child, rest))
+            }
+            None => postcard::take_from_bytes(child_start).map(|(child, rest)| (1, TopLevels::default(), child, rest)),
+        };
+        let (vm_version, top_levels, child, read_log): (_, _, Child, _) =
+            decoded.map_err(|_| StateError::Corrupt { part: "fork" })?;
+        self.start_with_version(module, child.budget, item, vm_version)?;
+        (self.interpreter.lineage.child, self.interpreter.top_levels) = (Some(child), top_levels);
         self.interpreter.stop.read_set.is_inherited = true;
         self.interpreter.stop.read_set.log.extend_from_slice(read_log);
         Ok(())
@@ -107,9 +121,19 @@ impl Interpreter {
     /// Adds what a child returns to its parent besides its `outcome`.
     pub(super) fn attach_reads(&mut self, outcome: Outcome) -> Outcome {
         let Some(child) = self.lineage.child else { return outcome };
+        if self.heap.vm_version >= 2 && outcome.status != Status::Completed && outcome.reads != CATCHABLE_MARKER {
+            return outcome;
+        }
         let gas_remaining = self.heap.gas_remaining.replace(FINAL_READ_SET_GAS);
-        let reads = self.stop.read_set.finish_child(&self.heap, child.inherited_read_bytes).into();
+        let log = self.stop.read_set.finish_child(&self.heap, child.inherited_read_bytes);
         self.heap.gas_remaining.set(gas_remaining);
-        Outcome { reads, ..outcome }
+        Outcome { reads: [&outcome.reads[..], &log].concat().into(), ..outcome }
+    }
+
+    /// The initial [`Outcome::reads`] of a program that an exception ends. A loop would not have run a top level again, so
+    /// the parent must not catch an exception from that.
+    pub(super) fn get_exception_marker(&self) -> Bytes {
+        let is_catchable = self.heap.vm_version >= 2 && self.lineage.child.is_some() && !self.top_levels.is_replaying();
+        Bytes::from_static(if is_catchable { CATCHABLE_MARKER } else { &[] })
     }
 }

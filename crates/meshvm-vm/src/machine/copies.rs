@@ -1,0 +1,58 @@
+//! Passes [ETags](crate::objects::ETag) to the plain copies of a dict that no single native function makes. VM version 1
+//! does not.
+
+use super::call::DICT_TYPE;
+use super::{Flow, Interpreter};
+use crate::Host;
+use crate::fault::Result;
+use crate::module::Module;
+use crate::native::get_builtin_value;
+use crate::signature::Keywords;
+use crate::value::{Kind, Value};
+
+const UPDATE_METHOD: Value = get_builtin_value("dict.update");
+
+impl Interpreter {
+    /// Calls `callee` with the `keywords` of `**source`. For `dict` and `dict.update`, those are a plain copy of `source`.
+    #[cold]
+    pub(super) fn call_with_copied_keywords(
+        &mut self,
+        module: &Module,
+        host: &mut dyn Host,
+        callee: Value,
+        positional: &[Value],
+        (source, keywords): (Value, &Keywords),
+    ) -> Result<Flow> {
+        let (caller, frame_count) = (self.get_frame(), self.frames.len());
+        let [function, receiver] = match callee.kind() {
+            Kind::BoundMethod => self.heap.read_fields(callee)?,
+            _ => [callee, positional.first().copied().unwrap_or(Value::NONE)],
+        };
+        let flow = self.call_value(module, host, callee, positional, keywords)?;
+        let frame = self.get_frame();
+        let signature = &module.functions[frame.function].signature;
+        let destination = match function {
+            UPDATE_METHOD => receiver,
+            DICT_TYPE if self.frames.len() == frame_count => self.stack[caller.base + caller.result_register],
+            // A library function replaces the native one, and returns a copy of its `**` parameter.
+            DICT_TYPE if signature.has_variadic_keyword => self.stack[frame.base + signature.get_slot_count() - 1],
+            _ => return Ok(flow),
+        };
+        self.merge_dict_etags(destination, source).map(|()| flow)
+    }
+
+    /// Precedes the return of `result` from a function that [copies parameters](crate::module::observed).
+    #[cold]
+    pub(super) fn merge_parameter_etags(&mut self, module: &Module, result: Value) -> Result<()> {
+        let frame = self.get_frame();
+        let parameters = module.functions[frame.function].code.list_copied_parameters();
+        parameters.iter().try_for_each(|index| self.merge_dict_etags(result, self.stack[frame.base + index]))
+    }
+
+    /// Does nothing unless both values are dicts, or instances of subclasses of `dict`.
+    fn merge_dict_etags(&mut self, destination: Value, source: Value) -> Result<()> {
+        let [destination, source] = [destination, source].map(|value| self.heap.unwrap_instance(value));
+        let are_dicts = destination.has_tag(Kind::Dict) && source.has_tag(Kind::Dict);
+        if are_dicts && self.heap.vm_version >= 2 { self.heap.merge_etags(destination, source) } else { Ok(()) }
+    }
+}
