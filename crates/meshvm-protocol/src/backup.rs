@@ -22,9 +22,9 @@ impl BackupId {
 
 /// An item of the jobs of a cut. None depends on the number of shards.
 ///
-/// Backups store this type, so variants are only appended. Every key of the metadata shard is a `Catalog` entry. New
-/// per-job data on the data shards needs a variant, a section in `leader/export/job_pages.rs` of `meshvm-core`, and an arm
-/// in `admin/restore/mod.rs` of `meshvm-client`.
+/// Backups store this type, so variants are only appended. `store/policy.rs` of `meshvm-core` states which key
+/// spaces they come from. New per-job data on the data shards needs a variant, a `HomeSection` there, and an arm in
+/// `admin/restore/mod.rs` of `meshvm-client`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JobEntry {
     Catalog(CatalogEntry),

@@ -153,7 +153,7 @@ BUGS = {
         test_name="recovery_releases_the_locks_of_abandoned_programs",
     ),
     "recovery-keeps-recent-locks": Bug(
-        (Edit("state/incarnation.rs", "self.table.index_footprints(); self.delete_prefix", "self.delete_prefix"),),
+        (Edit("state/incarnation.rs", "self.table.index_footprints(); self.delete_spaces", "self.delete_spaces"),),
         test_name="recovery_drops_the_locks_that_no_checkpoint_has_indexed",
     ),
     "recovery-keeps-an-outdated-plan": Bug(

@@ -47,7 +47,7 @@ use crate::raft::RaftServices;
 use crate::recovery::Auditor;
 use crate::replica::Replica;
 use crate::routing::Gateway;
-use crate::store::{LinkId, LoadQueue, keys};
+use crate::store::{LinkId, LoadQueue, keys, policy};
 
 const BATCHING_DELAY_PER_TRANSFER: Duration = Duration::from_micros(5);
 const BATCHING_DELAY_MAX: Duration = Duration::from_millis(4);
@@ -306,7 +306,7 @@ impl Node {
                 found = Some((shard, keys::encode_link(link).to_vec()));
                 ControlFlow::Break(())
             })?;
-            for prefix in keys::list_temporary_prefixes() {
+            for prefix in policy::iter_prefixes(|policy| policy.purge != policy::Purge::Kept) {
                 replica.shard.table.read().scan(&prefix, &prefix, |key, _| {
                     found = Some((shard, key.to_vec()));
                     Ok(ControlFlow::Break(()))

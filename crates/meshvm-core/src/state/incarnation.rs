@@ -8,6 +8,7 @@ use meshvm_protocol::{Incarnation, JobNumber, RecoveryStep, ShardId};
 
 use super::{Ledger, Shard};
 use crate::error::Result;
+use crate::store::policy::{Recovery, iter_prefixes};
 use crate::store::{Key, keys};
 use crate::token::{FencingToken, TransferId, TransferKind};
 
@@ -69,7 +70,7 @@ impl Shard {
         if step == RecoveryStep::DropLocks {
             self.ledger.footprint_count = 0;
             self.table.index_footprints();
-            self.delete_prefix(&keys::get_footprint_prefix())?;
+            self.delete_spaces(Recovery::DeletedWithLocks)?;
         }
         Ok(())
     }
@@ -89,7 +90,11 @@ impl Shard {
         for key in self.delete_prefix(&keys::get_program_id_prefix())? {
             self.table.active.delete(keys::encode_launch_input(keys::decode_first_number(&key)?));
         }
-        self.delete_prefix(&keys::get_attempt_prefix()).map(drop)
+        self.delete_spaces(Recovery::DeletedWithPrograms)
+    }
+
+    fn delete_spaces(&mut self, recovery: Recovery) -> Result<()> {
+        iter_prefixes(|policy| policy.recovery == recovery).try_for_each(|prefix| self.delete_prefix(&prefix).map(drop))
     }
 
     /// Returns the keys. The limits on locks and on queued launches bound their number.

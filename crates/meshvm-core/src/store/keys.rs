@@ -15,8 +15,10 @@ use crate::token::AttemptId;
 
 pub(crate) type Key = SmallVec<[u8; 32]>;
 
+/// The first byte of a key. `policy.rs` states what a backup, a restore, a recovery and a purge do to each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]
-enum Space {
+pub(crate) enum Space {
     /// Partition length, partition, key: the record's document.
     Record = meshvm_protocol::RECORD_KEY_SPACE,
     /// Entry index, home, serial: a link of a custody chain.
@@ -235,44 +237,6 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
     join(Space::Link, &[])..join(Space::ProgramId, &[])
 }
 
-/// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 30] {
-    use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
-    [
-        Link,
-        Footprint,
-        LaunchInput,
-        ProgramId,
-        InputHash,
-        Space::Result,
-        JobDefinition,
-        Attempt,
-        BeforeImage,
-        Space::Submission,
-        Space::IdBlock,
-        Space::LaunchCount,
-        Space::UndeletedJob,
-        Space::JobSource,
-        Space::RetainedInput,
-        Space::RetainsInputs,
-        Space::RestoredResultTime,
-        Space::FinishedJob,
-        Space::RetryOrigin,
-        Space::ReloadedResult,
-        Space::History,
-        Space::HistorySpan,
-        Space::ProgramIdBlock,
-        Space::UndoPlan,
-        Space::RestoredState,
-        Space::Fork,
-        Space::ParkedState,
-        Space::ChildResult,
-        Space::ShardIdBlock,
-        Space::FeedData,
-    ]
-    .map(|space| join(space, &[]))
-}
-
 pub(crate) fn encode_locations() -> Key {
     join(Space::Locations, &[])
 }
@@ -470,18 +434,8 @@ pub(crate) fn get_shard_id_block_prefix() -> Key {
     join(Space::ShardIdBlock, &[])
 }
 
-pub(crate) fn encode_shard_id_block_prefix(job: JobNumber) -> Key {
-    join(Space::ShardIdBlock, &[&job.0.to_be_bytes()])
-}
-
 pub(crate) fn encode_shard_id_block(job: JobNumber, run_id: u64, block_index: u64) -> Key {
     join(Space::ShardIdBlock, &[&job.0.to_be_bytes(), &run_id.to_be_bytes(), &block_index.to_be_bytes()])
-}
-
-/// The prefixes of the keys that the metadata shard deletes with a job.
-pub(crate) fn list_catalog_prefixes(job: JobNumber) -> [Key; 4] {
-    [Space::JobDefinition, Space::Submission, Space::IdBlock, Space::JobSource]
-        .map(|space| join(space, &[&job.0.to_be_bytes()]))
 }
 
 pub(crate) fn encode_unreleased_job(program_hash: u128, job_name: &str) -> Key {
@@ -602,30 +556,6 @@ pub(crate) fn encode_catalog_id() -> Key {
     join(Space::CatalogId, &[])
 }
 
-/// Whether a key of the metadata shard belongs in a backup.
-pub(crate) fn is_catalog_data(key: &[u8]) -> bool {
-    use Space::{
-        ActiveOperation, BeforeImage, CatalogId, Cuts, Locations, Operation, OperationOrder, Record, Restore,
-        StepOutput,
-    };
-    // A restored cluster would resume the operations, the backup itself included, and would lose its own.
-    let excluded_spaces = [
-        Record,
-        Cuts,
-        BeforeImage,
-        CatalogId,
-        Restore,
-        Locations,
-        Operation,
-        OperationOrder,
-        ActiveOperation,
-        StepOutput,
-        Space::FeedTable,
-    ]
-    .map(|space| space as u8);
-    key.first().is_some_and(|space| !excluded_spaces.contains(space))
-}
-
 pub(crate) fn encode_cuts() -> Key {
     join(Space::Cuts, &[])
 }
@@ -685,11 +615,6 @@ pub(crate) fn encode_history_successor(position: BlockPosition) -> Key {
 
 pub(crate) fn encode_feed_definition(name: &str) -> Key {
     join(Space::FeedDefinition, &[name.as_bytes()])
-}
-
-/// Whether a key of the catalog has a setting of the cluster, which a restore neither replaces nor deletes.
-pub(crate) fn is_setting(key: &[u8]) -> bool {
-    key.first().is_some_and(|space| [Space::Retention as u8, Space::FeedDefinition as u8].contains(space))
 }
 
 pub(crate) fn encode_feed_table() -> Key {

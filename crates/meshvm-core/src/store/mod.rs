@@ -14,6 +14,7 @@ mod memtable;
 mod migration;
 mod pages;
 mod partition_copy;
+pub(crate) mod policy;
 mod reader;
 mod recent_links;
 mod record_files;

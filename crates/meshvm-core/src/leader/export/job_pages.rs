@@ -21,6 +21,7 @@ use crate::leader::history::{decode_id_block, list_incomplete_jobs, read_backup_
 use crate::leader::jobs::{decode_job, decode_shard_id_block, read_retained_input};
 use crate::leader::tail::{CutValue, UnfinishedProgram, read_launch, scan_cut};
 use crate::state::{Shard, split_trace};
+use crate::store::policy::{Backup, HomeSection, iter_prefixes, list_home_sections};
 use crate::store::{Key, UnpackedCommands, ValueRef, keys};
 use crate::token::ProgramKey;
 
@@ -32,21 +33,22 @@ const KEY_OVERHEAD_BYTES: usize = 256;
 /// Adds entries from a key on, until the page is full.
 type Section = fn(&mut PageBuilder<'_>, &[u8]) -> Result<(), Failure>;
 
-const METADATA_SECTIONS: &[Section] = &[add_catalog];
-const HOME_SECTIONS: &[Section] = &[
-    add_unfinished_programs,
-    add_results,
-    add_abandoned_programs,
-    add_program_ids,
-    add_history,
-    add_retry_origins,
-    add_incomplete_jobs,
-    add_child_results,
-    add_restored_children,
-    add_combined_values,
-    add_start_deadlines,
-    add_id_blocks,
-];
+fn get_section(section: HomeSection) -> Section {
+    match section {
+        HomeSection::UnfinishedPrograms => add_unfinished_programs,
+        HomeSection::Results => add_results,
+        HomeSection::AbandonedPrograms => add_abandoned_programs,
+        HomeSection::ProgramIds => add_program_ids,
+        HomeSection::History => add_history,
+        HomeSection::RetryOrigins => add_retry_origins,
+        HomeSection::IncompleteJobs => add_incomplete_jobs,
+        HomeSection::ChildResults => add_child_results,
+        HomeSection::RestoredChildren => add_restored_children,
+        HomeSection::CombinedValues => add_combined_values,
+        HomeSection::StartDeadlines => add_start_deadlines,
+        HomeSection::IdBlocks => add_id_blocks,
+    }
+}
 
 struct PageBuilder<'a> {
     shard: &'a Shard,
@@ -120,7 +122,10 @@ pub(crate) fn read_job_page(
     context: &Context,
 ) -> Result<(JobPage, usize), Failure> {
     check_length("the cursor", cursor.first_key.len(), JOB_KEY_BYTES_MAX)?;
-    let sections = if shard.id == ShardId::METADATA { METADATA_SECTIONS } else { HOME_SECTIONS };
+    let sections: Vec<Section> = match shard.id {
+        ShardId::METADATA => vec![add_catalog],
+        _ => list_home_sections().into_iter().map(get_section).collect(),
+    };
     let history_end = cursor.history_end.unwrap_or(history_end);
     let mut page = PageBuilder { shard, context, clock, history_end, entries: Vec::new(), bytes: 0, next_key: None };
     let mut next = None;
@@ -148,7 +153,7 @@ fn decode_cut_value(value: CutValue<'_>) -> Result<Option<&[u8]>> {
 
 fn add_catalog(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
     let reader = page.shard.table.read();
-    for prefix in (0..=u8::MAX).map(|space| [space]).filter(|prefix| keys::is_catalog_data(prefix)) {
+    for prefix in iter_prefixes(|policy| policy.backup == Backup::Catalog) {
         let flow = scan_cut(&reader, page.clock, &prefix, first_key, |key, value| {
             let Some(value) = decode_cut_value(value)? else { return Ok(page.finish_key(key, 0)) };
             if key.starts_with(&keys::encode_catalog("")) {

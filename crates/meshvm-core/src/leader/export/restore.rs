@@ -25,6 +25,8 @@ use crate::leader::tail::{
 };
 use crate::state::link::IMAGE_BYTES_MAX;
 use crate::state::{Command, RestoredProgram, RetainedInput, Shard, StartDeadline, close_trace};
+use crate::store::keys::Space;
+use crate::store::policy::{Backup, Restore, iter_prefixes};
 use crate::store::{Key, Memtable, TableReader, keys};
 
 /// Twice that of a program, which leaves room for the entries of a restore within the 16 bits of its length.
@@ -93,9 +95,9 @@ fn compare_catalog(entries: Vec<CatalogEntry>, reader: &TableReader<'_>) -> Resu
 fn delete_catalog_page(writes: &mut Memtable, reader: &TableReader<'_>) -> Result<Option<Key>> {
     const PAGE_LENGTH: usize = 1000;
     let mut last_key = None;
-    for prefix in (0..=u8::MAX).map(|space| [space]).filter(|prefix| keys::is_catalog_data(prefix)) {
+    for prefix in iter_prefixes(|policy| (policy.backup, policy.restore) == (Backup::Catalog, Restore::WithJobs)) {
         reader.scan(&prefix, &[], |key, _| {
-            if writes.len() >= PAGE_LENGTH || keys::is_setting(key) {
+            if writes.len() >= PAGE_LENGTH {
                 return Ok(ControlFlow::Break(()));
             }
             writes.delete(last_key.insert(Key::from_slice(key)).clone());
@@ -154,10 +156,12 @@ pub(crate) fn handle_restore_request(
                 }
                 writes.delete(keys::encode_partial_catalog());
             }
-            tail.read(shard).scan(&keys::get_import_prefix(), &[], |key, _| {
-                writes.delete(key.into());
-                Ok(ControlFlow::Continue(()))
-            })?;
+            for prefix in iter_prefixes(|policy| policy.restore == Restore::Deleted) {
+                tail.read(shard).scan(&prefix, &[], |key, _| {
+                    writes.delete(key.into());
+                    Ok(ControlFlow::Continue(()))
+                })?;
+            }
             let stored = StoredRestore::read(&tail.read(shard))?;
             let has_jobs = run.scope == RestoreScope::RecordsAndJobs
                 || stored.is_some_and(|stored| stored.run.scope == RestoreScope::RecordsAndJobs);
@@ -216,11 +220,11 @@ pub(crate) fn handle_restore_request(
         RestoreRequest::LoadCatalog(entries) if is_metadata => {
             for CatalogEntry { key, value } in entries {
                 check_length("a catalog key", key.len(), JOB_KEY_BYTES_MAX)?;
-                if !keys::is_catalog_data(&key) {
+                let policy = Space::from_key(&key).map(Space::get_policy);
+                let Some(policy) = policy.filter(|policy| policy.backup == Backup::Catalog) else {
                     return Err(create_invalid_failure(format!("{key:?} is not a catalog key")));
-                }
-                // The retention of the backup could delete the jobs that the cluster's own setting keeps.
-                if !keys::is_setting(&key) || tail.read(shard).get(&key)?.is_none() {
+                };
+                if policy.restore != Restore::Setting || tail.read(shard).get(&key)?.is_none() {
                     writes.put(key[..].into(), value[..].into());
                 }
             }

@@ -17,7 +17,7 @@ use crate::leader::history::{check_decisions_arrived, purge_history};
 use crate::leader::tail::{Completion, Tail};
 use crate::locks::LockTable;
 use crate::state::{Command, RetainedInput, Shard};
-use crate::store::{Key, Memtable, keys};
+use crate::store::{Key, Memtable, keys, policy};
 
 /// The tombstones of one request take about this part of the memtables' limit.
 const MEMTABLE_SHARE_DIVISOR: usize = 32;
@@ -81,27 +81,7 @@ impl Purger {
             self.purges.insert(job, Purge { deleted_count, ..purge });
             return Ok(tail.write_and_respond(deletions, request, report_progress(deleted_count), shard, context)?);
         }
-        // In key order.
-        for prefix in [
-            keys::encode_input_hash(job, ""),
-            keys::encode_result_prefix(job),
-            keys::encode_job_definition(job),
-            keys::encode_launch_count_prefix(job),
-            keys::encode_retained_input(job, ""),
-            keys::encode_retains_inputs(job),
-            keys::encode_restored_result_time(job),
-            keys::encode_retry_origin_prefix(job),
-            keys::encode_reloaded_result(job, ""),
-            keys::encode_program_id_block_prefix(job),
-            keys::encode_undo_plan_prefix(job),
-            keys::encode_restored_state(job, ""),
-            keys::encode_job_child_result_prefix(job),
-            keys::encode_combined_value(job),
-            keys::encode_combines(job),
-            keys::encode_shard_id_block_prefix(job),
-            keys::encode_start_deadline(job, ""),
-            keys::encode_has_start_deadlines(job),
-        ] {
+        for prefix in policy::iter_job_prefixes(job, policy::Purge::HomePrefix) {
             tail.read(shard).scan(&prefix, &purge.next_key, |key, value| {
                 if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {
                     next_key.get_or_insert_with(|| Key::from_slice(key));

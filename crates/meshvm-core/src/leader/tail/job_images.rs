@@ -24,7 +24,7 @@ use crate::context::Context;
 use crate::error::{FatalError, Result, create_progress_error};
 use crate::leader::failure::Failure;
 use crate::state::Shard;
-use crate::store::{Memtable, Slice, TableReader, keys};
+use crate::store::{Memtable, Slice, TableReader, keys, policy};
 use crate::token::{ProgramKey, Transfer};
 
 const UNFINISHED: &[u8] = &[1];
@@ -203,7 +203,7 @@ impl Tail {
         context: &mut Context,
     ) -> Result<bool> {
         let mut images = Memtable::default();
-        let is_in_cut = if shard.id == ShardId::METADATA { keys::is_catalog_data } else { keys::is_combined_value };
+        let is_in_cut = if shard.id == ShardId::METADATA { policy::is_catalog_data } else { keys::is_combined_value };
         for clock in self.cuts.list_job_clocks() {
             for (key, _) in writes.iter_from(&[]).filter(|(key, _)| is_in_cut(key)) {
                 let image_key = keys::encode_before_image(clock, key);

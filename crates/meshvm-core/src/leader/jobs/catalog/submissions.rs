@@ -14,6 +14,7 @@ use crate::codec::{decode_next, encode};
 use crate::error::{FatalError, create_progress_error};
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
 use crate::store::keys;
+use crate::store::policy::{Purge, iter_job_prefixes};
 
 /// The values that one request reads while it deletes them.
 const DELETED_BYTES_MAX: usize = 16 << 20;
@@ -222,7 +223,7 @@ impl Catalog<'_> {
     /// Deletes a bounded part of the job's definition, submissions and ids. Returns a `Busy` error if more remain.
     pub(super) fn delete_submissions(&mut self, job: JobNumber) -> Result<Option<RequestError>, FatalError> {
         let (mut byte_count, mut next_key) = (0, None);
-        for prefix in keys::list_catalog_prefixes(job) {
+        for prefix in iter_job_prefixes(job, Purge::CatalogPrefix) {
             self.reader.scan(&prefix, &prefix, |key, value| {
                 if self.writes.len() >= PAGE_LENGTH || byte_count >= DELETED_BYTES_MAX {
                     next_key.get_or_insert_with(|| key.to_vec());
