@@ -56,6 +56,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Previews: requesting a stop's input while the stop before it commits](decisions/input-previews.md)
 - [The identity of jobs across rollbacks, recoveries and restores](decisions/job-identity.md)
 - [Keepalives](decisions/keepalives.md)
+- [One policy for each key space](decisions/key-space-policy.md)
 - [Small jobs beside millions of programs](decisions/large-jobs.md)
 - [Stores that are larger than memory](decisions/large-stores.md)
 - [Late copies of requests](decisions/late-requests.md)
@@ -290,6 +291,14 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B128: 64 slow HTTP feeds block every other import on their node](bugs/B128-http-slow-feeds-block-imports.md)
 - [B129: five long calls with large inputs block all calls on their node](bugs/B129-http-large-calls-block-calls.md)
 - [B130: an insert rewrote the whole next value](bugs/B130-insert-rewrites-next-value.md)
+- [B1300: a recovery runs a finished backup again, which deletes later restore points](bugs/B1300-recovery-reruns-a-backup.md)
+- [B1301: a recovery resumes a cancelled import](bugs/B1301-recovery-revives-a-cancelled-import.md)
+- [B1302: a restore forgets the ids of operations](bugs/B1302-restore-forgets-operation-ids.md)
+- [B1303: a recovery forgets the ids of operations without asking](bugs/B1303-recovery-forgets-operation-ids.md)
+- [B1304: a restore and an import of a URL leave a mix of both](bugs/B1304-restore-splits-a-url-import.md)
+- [B1306: `restore URL` drops the partition lists of sweeps](bugs/B1306-url-restore-drops-sweep-lists.md)
+- [B1307: after a recovery and a restore, the repeat of a finished sweep fails](bugs/B1307-restore-omits-lost-sweep-lists.md)
+- [B1308: a feed lacks the first writes after a recovery](bugs/B1308-feed-misses-writes-after-a-recovery.md)
 - [B131: With a small budget, a huge job delays a small one by seconds](bugs/B131-burst-after-checkpoint.md)
 - [B1312: After a wrong clock at `cluster init`, an old directory stops the current nodes](bugs/B1312-clock-selects-the-founding.md)
 - [B1314: `list.sort(key=...)` removed the ETag, and `put` lost an update](bugs/B1314-sort-with-key-removes-etag.md)
@@ -318,6 +327,9 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1383: imports over HTTP and from Python lacked their warnings](bugs/B1383-import-warnings-missing.md)
 - [B1388: The count of `bench atomic-conflict` depends on the machine's load](bugs/B1388-conflict-benchmark-depends-on-load.md)
 - [B139: an upgrade changes the semantics and gas of programs in flight](bugs/B139-upgrade-changes-programs-in-flight.md)
+- [B1400: a recovery or a restore loses a writer's fence](bugs/B1400-lost-fence-of-a-writer.md)
+- [B1401: a restore stores catalog values without decoding them](bugs/B1401-restore-stores-malformed-catalog-values.md)
+- [B1402: a job counts as complete after the catalog has lost its first call](bugs/B1402-recovered-catalog-lacks-the-first-call.md)
 - [B141: an atomic program's budgets apply to each attempt](bugs/B141-budget-per-attempt.md)
 - [B142: A stop on a read cache misses a write that precedes its arrival](bugs/B142-cached-stop-misses-write.md)
 - [B143: a repeated call reported `aborted` after a retry had applied its writes](bugs/B143-call-ignores-retry.md)

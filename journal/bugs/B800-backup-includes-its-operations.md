@@ -4,4 +4,4 @@
 - **Symptom:** A restored cluster resumed the backup that had written the restore point, which then excluded further restores of that URL, or deleted its files. The restore
   also replaced the cluster's own locations and operations.
 - **Cause:** A backup copies every key of the metadata shard except a list of key spaces, and the spaces of operations were not in that list.
-- **Fix:** They are. `backup_has_no_locations_or_operations` checks it for a backup through the client, which had the same defect.
+- **Fix:** They are. `backup_has_no_locations_and_no_backups_with_generated_ids` checks it for a backup through the client, which had the same defect.

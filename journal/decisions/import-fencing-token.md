@@ -21,4 +21,4 @@ The first four were reasoned or built earlier. `WriterFenceModel` checks the las
   safe because the restore closes all imports. A restore of only records keeps the cluster's own epochs.
 - **Writers are never evicted,** because that would admit their lower epochs again. The limit is 10,000 names. No command deletes one.
 - **A recovery can lose a fence** with the other entries of a shard. New imports are still refused if any shard has the epoch, but one that had begun can continue on that
-  shard. Closing all imports in the recovery's entry would change the replay of earlier logs, and miss an import that opens there later. The manual says to send the fence again.
+  shard. Closing all imports in the recovery's entry would change the replay of earlier logs, and miss an import that opens there later. The client now refuses to open on a shard that was restarted after its fence (B1400).

@@ -181,6 +181,7 @@ pub enum RestoreRequest {
     /// Like `RecordRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.
     OpenImport { nonce: u64 },
     /// Stores the entries `ProgramIds`, `History`, `IncompleteHistory`, `Child`, `CombinedValue` and `IdBlock`, and returns `Done`.
+    /// In `RestoreScope::Records`, it accepts only finished children and the last two, and stores those of abandoned jobs.
     LoadHistory(Vec<JobEntry>),
     /// Metadata shard. Returns `Done`. If the catalog has no job yet, a restore that is abandoned before `EndCatalog`
     /// deletes it, because its keys refer to each other.
@@ -195,6 +196,9 @@ pub enum RestoreRequest {
     LoadStates(Vec<(LaunchedProgram, SuspendedState)>),
     /// Like `RecordRequest::Install`.
     Install(InstallationPart),
+    /// Metadata shard, in any scope, from cluster version 5 on. Adds the finished operations among the entries whose ids it
+    /// lacks, raises the epochs of writers, and returns `Done`. It ignores all other entries.
+    MergeCatalog(Vec<CatalogEntry>),
 }
 
 impl RestoreRequest {
@@ -203,6 +207,7 @@ impl RestoreRequest {
         matches!(
             self,
             Self::LoadCatalog(_)
+                | Self::MergeCatalog(_)
                 | Self::LoadDefinition(..)
                 | Self::LoadPrograms(_)
                 | Self::LoadResults(_)

@@ -138,6 +138,36 @@ pub struct Operation {
     pub refusal: Option<String>,
 }
 
+impl Operation {
+    /// The `task_generation` after a restart of the metadata shard. It follows all that the lost entries can have had.
+    pub const RECOVERED_GENERATION: u32 = u32::MAX;
+
+    pub fn generate_id(kind: OperationKind, nonce: u64) -> String {
+        format!("{kind}-{nonce:016x}")
+    }
+
+    /// Whether a backup has the operation, so that a repeat with its id does not run again after a restore.
+    pub fn belongs_in_backup(&self) -> bool {
+        let may_be_repeated = match self.definition.kind {
+            OperationKind::Import | OperationKind::Restore => true,
+            // These change no record. With generated ids, each backup would have to upload the catalog again.
+            kind @ (OperationKind::Export | OperationKind::Backup | OperationKind::BackupPrune) => {
+                self.id != Self::generate_id(kind, self.nonce)
+            }
+            // No command takes an id for these.
+            OperationKind::BackupList | OperationKind::Digest | OperationKind::Launch | OperationKind::InputCheck => {
+                false
+            }
+        };
+        may_be_repeated && matches!(self.state, OperationState::Ended(_))
+    }
+
+    /// Whether a recovery has found the operation unfinished, and has ended it with an unknown outcome.
+    pub fn is_ended_by_recovery(&self) -> bool {
+        self.task_generation == Self::RECOVERED_GENERATION
+    }
+}
+
 /// For the metadata shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlRequest {

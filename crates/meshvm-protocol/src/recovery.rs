@@ -21,6 +21,12 @@ impl Incarnation {
         Self((number >> Self::NUMBER_BIT_COUNT).try_into().unwrap_or(u16::MAX))
     }
 
+    /// Returns the last recovery that had restarted a shard when it opened the import. The high half of `import_id` is the
+    /// applied index at that time.
+    pub fn from_import_id(import_id: u128) -> Self {
+        Self::from_number((import_id >> 64) as u64)
+    }
+
     pub fn get_first_number(self) -> u64 {
         u64::from(self.0) << Self::NUMBER_BIT_COUNT
     }

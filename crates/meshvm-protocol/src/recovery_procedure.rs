@@ -9,9 +9,10 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use crate::{
-    AcceptanceOptions, AuditState, ClusterMap, ClusterRequest, ClusterResponse, DiskAcceptance, FoundingConflict,
-    FoundingId, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress, RecoveryStep,
-    ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest, select_founding,
+    AcceptanceOptions, AuditState, ClusterMap, ClusterRequest, ClusterResponse, DiskAcceptance, Epoch,
+    FoundingConflict, FoundingId, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress,
+    RecoveryStep, ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest,
+    select_founding,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -169,6 +170,13 @@ impl RecoveryPlan {
         self.override_shards(transport, catalog).await?;
         self.commit_step(transport, vec![ShardId::METADATA], RecoveryStep::DropLocks).await?;
         Ok(has_forgotten_jobs)
+    }
+
+    /// If the metadata shard restarts, returns the first epoch since its previous restart. It may then lose the ids of
+    /// operations, of which no other shard has a record, and it ends those that it has as unfinished.
+    pub fn find_restarted_catalog_epoch(&self) -> Option<Epoch> {
+        let catalog = self.survivors.iter().find(|survivor| survivor.state.shard == ShardId::METADATA)?;
+        Some(Epoch(Incarnation::from_number(catalog.state.last_entry.0.0).get_first_number()))
     }
 
     /// Returns the shards that this recovery, or an interrupted one before it, may have restarted from a survivor.
@@ -383,7 +391,7 @@ fn find_survivor(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClusterId, Epoch, Member};
+    use crate::{ClusterId, Member};
 
     fn build_map() -> ClusterMap {
         let members = (1..=3).map(|id| Member { address: format!("node{id}"), failure_domain: id.to_string() });

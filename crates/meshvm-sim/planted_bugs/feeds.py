@@ -1,6 +1,6 @@
 """Planted bugs in change feeds."""
 
-from . import Bug, Edit, plant
+from . import Bug, Edit, plant, plant_in_recovery
 
 PAGES = "leader/feeds/pages.rs"
 TESTS = "lockstep_tests::feeds::"
@@ -12,6 +12,9 @@ def plant_for_test(path: str, old: str, new: str, test_name: str) -> Bug:
 
 
 BUGS = {
+    "feed-begins-with-its-table": plant_in_recovery(
+        "leader/feeds/membership.rs", "Some(placeholder) if !feed.definition.has_snapshot", "Some(placeholder) if false"
+    ),
     "feed-repeats-writes-of-snapshot": plant(PAGES, "_ if write.clock < first_clock => None,", ""),
     "feed-accepts-expired-snapshot": plant_for_test(
         PAGES,

@@ -1,6 +1,6 @@
 """Planted bugs in persisted operations, and in exports to a URL."""
 
-from . import Bug, Edit, plant
+from . import Bug, Edit, plant, plant_in_recovery
 
 
 def plant_in_worker(path: str, old: str, new: str) -> Bug:
@@ -17,6 +17,14 @@ def plant_in_metadata_shard(path: str, old: str, new: str, test_name: str) -> Bu
 
 
 BUGS = {
+    "recovery-revives-operations": plant_in_recovery(
+        "leader/operations/recovery.rs", "!matches!(operation.state, OperationState::Ended(_))", "operation.number == 0"
+    ),
+    "restore-begins-beside-an-import": plant_in_recovery(
+        "leader/operations/control.rs",
+        "_ if definition.kind != OperationKind::Import",
+        "_ if definition.kind != OperationKind::Digest",
+    ),
     "pin-without-checkpoint": plant(
         "node/checkpoint.rs", "self.stored_indexes.get(&table) >= Some(&index)", "self.stored_indexes.len() < 9999"
     ),

@@ -17,5 +17,9 @@ BUGS = {
     "list-lacks-its-last-block": Bug(
         (Edit("jobs/submission/id_lists.rs", "if !self.ids.is_empty() {", "if false {", crate="meshvm-client"),)
     ),
-    "purge-keeps-the-lists": plant("leader/jobs/purge.rs", "policy::Purge::HomePrefix)", "policy::Purge::HomePrefix).filter(|prefix| prefix[0] != keys::Space::ShardIdBlock as u8)"),
+    "purge-keeps-the-lists": plant(
+        "leader/jobs/purge.rs",
+        "policy::Purge::HomePrefix)",
+        "policy::Purge::HomePrefix).filter(|prefix| prefix[0] != keys::Space::ShardIdBlock as u8)",
+    ),
 }

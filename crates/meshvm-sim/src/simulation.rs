@@ -367,10 +367,10 @@ impl<'a> Simulation<'a> {
     }
 
     /// Runs events until `clients` finishes, which is a stall after `RUN_DURATION_MAX`.
-    pub(crate) fn finish_clients(
+    pub(crate) fn finish_clients<T>(
         &mut self,
-        clients: impl Future<Output = Result<(), Violation>>,
-    ) -> Result<(), Violation> {
+        clients: impl Future<Output = Result<T, Violation>>,
+    ) -> Result<T, Violation> {
         let outcome = self.run_clients(clients, self.context.get_time() + RUN_DURATION_MAX)?;
         outcome.unwrap_or_else(|| Err(self.describe_stall()))
     }

@@ -107,6 +107,13 @@ fn nothing_runs_twice_beyond_the_promise() {
 }
 
 #[test]
+fn some_seeds_lose_the_end_of_an_operation() {
+    let ends_operation =
+        |seed| run_seed(seed, Mode::BeyondPromise).counters.contains_key("recoveries that end operations");
+    assert!((0..200).any(ends_operation));
+}
+
+#[test]
 fn only_a_rollback_without_evidence_breaks_a_promise() {
     let mut regression_count = 0;
     // Fewer than one seed in 100 has a rollback with evidence.

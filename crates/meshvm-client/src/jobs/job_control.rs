@@ -200,8 +200,9 @@ impl Client {
             let result_count: u64 = shards.iter().map(|(_, shard)| shard.get_final_result_count()).sum();
             unknown_count = launched_count.max(planned_count.max(job.program_count).unwrap_or(0)) - result_count;
         }
-        // Only its home had the launch of a call.
-        let may_have_lost_calls = is_abandoned && job.accepts_calls;
+        // Only its home had the launch of a call. The catalog may have lost `accepts_calls`, or a submission, too.
+        let may_have_lost_calls =
+            is_abandoned && (job.accepts_calls || job.program_count.unwrap_or(0) < launched_count);
         let is_launch_complete = incomplete_submission.is_none() && !has_unrecorded_launches && !may_have_lost_calls;
         Ok(JobSnapshot { shards, is_launch_complete, unknown_count, incomplete_submission })
     }

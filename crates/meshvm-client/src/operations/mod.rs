@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use clap::Args;
 use meshvm_protocol::{
-    ControlRequest, OPERATION_PAGE_LENGTH_MAX, Operation, OperationDefinition, OperationKind, OperationRequest,
+    ControlRequest, Epoch, OPERATION_PAGE_LENGTH_MAX, Operation, OperationDefinition, OperationKind, OperationRequest,
     OperationResponse, Response, ShardId, ShardRequest, StorageUrl,
 };
 use rand::Rng;
@@ -61,7 +61,7 @@ impl Client {
     ) -> Result<OperationStatus> {
         let plan = serde_json::to_string(plan).map_err(|error| ClientError::InvalidArgument(error.to_string()))?;
         let (nonce, definition) = (Random.random(), OperationDefinition { kind, url, plan });
-        let id = id.unwrap_or_else(|| format!("{kind}-{nonce:016x}"));
+        let id = id.unwrap_or_else(|| Operation::generate_id(kind, nonce));
         Ok(self.request_operation(ControlRequest::Start { id, nonce, definition }).await?.into())
     }
 
@@ -75,6 +75,17 @@ impl Client {
 
     /// Returns the latest `limit` operations, the latest first.
     pub async fn list_operations(&self, limit: usize) -> Result<OperationList> {
+        Ok(OperationList { operations: self.read_operations(limit).await?.into_iter().map(Into::into).collect() })
+    }
+
+    /// Returns the operations that a recovery has ended, among those that have started in `first_epoch` or later.
+    pub async fn list_recovered_operations(&self, first_epoch: Epoch) -> Result<Vec<OperationStatus>> {
+        let is_selected =
+            |operation: &Operation| operation.is_ended_by_recovery() && operation.start_epoch >= first_epoch;
+        Ok(self.read_operations(usize::MAX).await?.into_iter().filter(is_selected).map(Into::into).collect())
+    }
+
+    async fn read_operations(&self, limit: usize) -> Result<Vec<Operation>> {
         let mut operations: Vec<Operation> = Vec::new();
         while operations.len() < limit {
             let limit = (limit - operations.len()).min(OPERATION_PAGE_LENGTH_MAX as usize);
@@ -86,7 +97,7 @@ impl Client {
                 break;
             }
         }
-        Ok(OperationList { operations: operations.into_iter().map(Into::into).collect() })
+        Ok(operations)
     }
 
     /// Returns the operations that need a coordinator, without their plans.

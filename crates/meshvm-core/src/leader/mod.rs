@@ -20,8 +20,8 @@
 //! | `history` | Reads, undoes, restores and purges the changes of jobs |
 //! | `jobs` | Launches, results, traces, purges and the catalog |
 //! | `records` | Clients' reads and imports |
-//! | `export` | Cuts, backups and restores |
 //! | `operations` | Locations, and the records of persisted operations |
+//! | `export` | Cuts, backups and restores |
 //! | `feeds` | Change feeds: their table, reads, snapshots and retention |
 //! | `messages`, `requests` | Dispatch |
 
@@ -60,6 +60,7 @@ use self::feeds::{FeedMaintenance, FeedWaiters};
 use self::history::Undos;
 pub(crate) use self::jobs::read_last_job;
 use self::jobs::{Calls, DelayMonitor, Launcher, Purger, ResultReaders};
+pub(crate) use self::operations::end_recovered_operations;
 use self::payloads::PayloadRequests;
 use self::records::{Imports, Reads};
 pub(crate) use self::services::LeaderServices;
@@ -111,10 +112,12 @@ impl Leader {
         tracing::info!(shard = %shard.id, %epoch, "leading");
         context.counters.leaderships_gained += 1;
         context.routes.learn_leader(shard.id, epoch, context.node, &context.map);
+        let mut tail = Tail::new(shard, epoch, context.now)?;
+        feeds::replace_outdated_feeds(&mut tail, shard, context)?;
         Ok(Self {
             start_time: context.now,
             payloads: PayloadRequests::new(shard.id),
-            tail: Tail::new(shard, epoch, context.now)?,
+            tail,
             custody: Custody::revive(shard, epoch, services, context),
             collector: LinkCollector::new(shard),
             participant: Participant::load(services, shard, context)?,

@@ -11,6 +11,7 @@ use meshvm_protocol::{
 use super::history::merge_history;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
+use crate::leader::end_recovered_operations;
 use crate::leader::read_last_job;
 use crate::membership::{decode_map, encode_map};
 use crate::raft::RaftServices;
@@ -94,6 +95,7 @@ impl Replica {
             map.tokens.revoke_all(number);
             self.shard.ledger.map = Some(encode_map(&map));
             self.shard.ledger.last_job = history.get_job_number_base();
+            end_recovered_operations(&mut self.shard, context)?;
         }
         self.shard.apply_recovery_step(incarnation, RecoveryStep::AbandonPrograms)?;
         self.shard.applied = EntryId { epoch: Epoch(number), index: number };

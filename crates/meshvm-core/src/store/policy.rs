@@ -50,6 +50,8 @@ pub(crate) enum Restore {
     Reloaded,
     /// A restore of jobs adds the keys that the cluster lacks, and no restore deletes one.
     Setting,
+    /// Every restore adds what the cluster lacks, and neither replaces nor deletes a later state. It guards against repeats.
+    Merged,
     /// Each phase of a restore deletes all keys.
     Deleted,
 }
@@ -101,13 +103,13 @@ impl Space {
         use HomeSection as Section;
         use Purge::{AllPrefixes, CatalogPrefix, HomePrefix, Individual, Temporary};
         use Recovery::{DeletedWithLocks, DeletedWithPrograms, Ended, Fenced, Kept, Released};
-        use Restore::{Deleted, Derived, Overwritten, Reloaded, Setting, Untouched, WithJobs};
+        use Restore::{Deleted, Derived, Merged, Overwritten, Reloaded, Setting, Untouched, WithJobs};
         let (backup, restore, recovery, purge) = match self {
             // Records and their writers.
             Self::Record =>             (Records,                           Overwritten, Kept,                Purge::Kept),
             Self::Import =>             (Omitted,                           Deleted,     Fenced,              Purge::Kept),
             Self::Installation =>       (Omitted,                           Untouched,   Kept,                Purge::Kept),
-            Self::Writer =>             (Catalog,                           WithJobs,    Kept,                Purge::Kept),
+            Self::Writer =>             (Catalog,                           Merged,      Kept,                Purge::Kept),
             // Unfinished programs.
             Self::ProgramId =>          (Home(Section::UnfinishedPrograms), Derived,     DeletedWithPrograms, Temporary),
             Self::LaunchInput =>        (Home(Section::UnfinishedPrograms), Derived,     Released,            Individual),
@@ -123,9 +125,9 @@ impl Space {
             Self::InputHash =>          (Home(Section::AbandonedPrograms),  Reloaded,    Kept,                HomePrefix),
             Self::Result =>             (Home(Section::Results),            Reloaded,    Kept,                HomePrefix),
             Self::RetainedInput =>      (Home(Section::Results),            Reloaded,    Kept,                HomePrefix),
-            Self::ChildResult =>        (Home(Section::ChildResults),       WithJobs,    Kept,                HomePrefix),
+            Self::ChildResult =>        (Home(Section::ChildResults),       Reloaded,    Kept,                HomePrefix),
             Self::CombinedValue =>      (Home(Section::CombinedValues),     Reloaded,    Kept,                HomePrefix),
-            Self::ShardIdBlock =>       (Home(Section::IdBlocks),           WithJobs,    Kept,                HomePrefix),
+            Self::ShardIdBlock =>       (Home(Section::IdBlocks),           Reloaded,    Kept,                HomePrefix),
             Self::RetryOrigin =>        (Home(Section::RetryOrigins),       Reloaded,    Kept,                HomePrefix),
             Self::LaunchCount =>        (Omitted,                           Untouched,   Kept,                HomePrefix),
             Self::RetainsInputs =>      (Omitted,                           Derived,     Kept,                HomePrefix),
@@ -162,9 +164,9 @@ impl Space {
             Self::Cuts =>               (Omitted,                           Untouched,   Fenced,              Purge::Kept),
             Self::BeforeImage =>        (Omitted,                           Untouched,   Fenced,              Temporary),
             Self::CutTransfer =>        (RunningStates,                     Untouched,   Fenced,              Temporary),
-            // Operations. A restored cluster must not resume those of the backup, which include the backup itself.
-            Self::Operation =>          (Omitted,                           Untouched,   Ended,               Purge::Kept),
-            Self::OperationOrder =>     (Omitted,                           Untouched,   Kept,                Purge::Kept),
+            // Operations. A backup has only finished ones, so a restored cluster resumes none.
+            Self::Operation =>          (Catalog,                           Merged,      Ended,               Purge::Kept),
+            Self::OperationOrder =>     (Omitted,                           Derived,     Kept,                Purge::Kept),
             Self::ActiveOperation =>    (Omitted,                           Untouched,   Ended,               Temporary),
             Self::StepOutput =>         (Omitted,                           Untouched,   Ended,               Temporary),
             // Feeds. Each restore and recovery raises their generation, which restarts them.

@@ -210,7 +210,7 @@ impl Context {
     }
 
     /// Reads to the end, or follows for `follow_duration`. Each attempt continues after the last cursor of the previous one.
-    async fn read_feed(
+    pub(super) async fn read_feed(
         &self,
         name: &str,
         part: FeedPart,

@@ -14,7 +14,7 @@ use crate::Violation;
 use crate::violation::require;
 
 /// Lets every replica log the job.
-const REPLICATION_DELAY: Duration = Duration::from_secs(2);
+pub(super) const REPLICATION_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct RetriedRound {
     round: JobRound,

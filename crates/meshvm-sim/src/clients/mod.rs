@@ -17,6 +17,7 @@ mod job_rounds;
 mod jobs;
 mod late_claims;
 mod late_requests;
+mod lost_operations;
 mod lost_retries;
 mod operations;
 mod operator;

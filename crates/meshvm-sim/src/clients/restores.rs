@@ -102,7 +102,7 @@ impl Context {
         self.complete_restore(scenario, source, backup).await
     }
 
-    /// Pauses one restore after it has loaded the jobs. It resumes once another has completed, and must change nothing.
+    /// Pauses one restore after it has loaded the jobs. It resumes once another has completed, and must succeed without a change.
     async fn overtake_paused_restore(
         &self,
         scenario: &Scenario,
@@ -130,7 +130,8 @@ impl Context {
         let progress = select(restore, pause).await;
         self.complete_restore(scenario, source, backup).await?;
         if let Either::Right((_, restore)) = progress {
-            self.count_event(if restore.await.is_ok() { "overtaken restores" } else { "refused overtaken restores" });
+            restore.await?;
+            self.count_event("overtaken restores");
         }
         Ok(())
     }

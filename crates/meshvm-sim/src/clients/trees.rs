@@ -116,6 +116,21 @@ impl Context {
         Ok(())
     }
 
+    /// Launches a job whose client ends at once. A restore may refuse it.
+    pub(super) async fn launch_tree(&self, name: &str) -> Result<(), Violation> {
+        let job = TreeJob::generate(name, 3, SPIN_COUNT, &mut self.get_scheduler().random);
+        let round = TreeRound { job, placement: Placement::Auto, is_cancelled: false, predictions: Vec::new() };
+        let launch = async |client: Client| {
+            let (definition, inputs) = round.build_run()?;
+            let options = RunOptions { job_id: Some(name.to_owned()), is_detached: true, ..Default::default() };
+            client.start_run(definition, inputs, options).await?.finish().await
+        };
+        match self.prepare_command(format!("run {name}")).repeat(launch).await {
+            Ok(_) | Err(CommandError { cause: ClientError::Refused(RequestError::RestoreIncomplete), .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     async fn run_tree_round(&self, round: &TreeRound) -> Result<(), Violation> {
         let name = &round.job.name;
         let run = async {

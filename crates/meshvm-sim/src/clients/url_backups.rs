@@ -61,7 +61,10 @@ pub(super) async fn restore_from_url(
 
 impl Context {
     /// Returns the first restore point that a backup to `url` completes, and when that began.
-    async fn add_restore_point(&self, url: &StorageUrl) -> Result<(RestorePointSummary, Duration), Violation> {
+    pub(super) async fn add_restore_point(
+        &self,
+        url: &StorageUrl,
+    ) -> Result<(RestorePointSummary, Duration), Violation> {
         loop {
             let ((id, _), sent_time) = (self.prepare_operation("backup").await?, self.get_time());
             let start = async |client: &Client| {
@@ -79,7 +82,7 @@ impl Context {
         }
     }
 
-    async fn prune_backups(&self, url: &StorageUrl) -> Result<OperationStatus, Violation> {
+    pub(super) async fn prune_backups(&self, url: &StorageUrl) -> Result<OperationStatus, Violation> {
         let (id, _) = self.prepare_operation("prune").await?;
         let start = async |client: &Client| {
             start_when_free(async || client.start_backup_prune(url.clone(), NonZeroUsize::MIN, Some(id.clone())).await)
@@ -155,16 +158,10 @@ impl Context {
         self.prepare_operation("restore").await.map(drop)
     }
 
-    /// The recovery may have lost the location, or have kept an operation that is still restoring.
+    /// The recovery may have lost the location, and one of only data shards leaves a restore running.
     pub(super) async fn prepare_restore_after_recovery(&self, backup: &UrlBackup) -> Result<(), Violation> {
         self.store_backup_files(backup).await?;
-        let wait = async |client: Client| {
-            while !client.list_active_operations().await?.is_empty() {
-                tokio::time::sleep(CONFLICT_RETRY_DELAY).await;
-            }
-            Ok(())
-        };
-        Ok(self.prepare_command("wait for the operations").repeat(wait).await?)
+        self.wait_for_active_operations().await
     }
 
     /// Puts the files of another cluster's backup into the store. A restore may first find one of them damaged.

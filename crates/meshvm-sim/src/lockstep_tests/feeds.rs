@@ -183,3 +183,17 @@ fn retention_ignores_a_jump_of_the_clock_and_then_refuses_the_snapshot_and_the_h
         assert_eq!(matches!(response, Response::Error(RequestError::FeedCursorExpired(_))), is_expired, "{response:?}");
     }
 }
+
+/// The shard restarts empty, so it does not know that the cluster has a feed.
+#[test]
+fn feed_has_the_writes_between_a_recovery_and_the_installation_of_its_table() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    super::lost_disks::recover_cluster(&mut cluster, &Default::default());
+    cluster.import_record(&cluster.find_partition(DATA_SHARD), "key", 1);
+    let response = cluster.call_shard(ShardId::METADATA, ShardRequest::Feeds(FeedRequest::GetTable));
+    let Response::Feeds(FeedResponse::Table(empty_table)) = response else { panic!("GetTable returned {response:?}") };
+    assert!(empty_table.installed_version < empty_table.version, "nothing would install {empty_table:?}");
+    let FeedRequest::InstallTable(FeedTable { feeds, .. }) = build_installation(1, false, None) else { unreachable!() };
+    cluster.call_feed(FeedRequest::InstallTable(FeedTable { feeds, ..empty_table }));
+    assert_eq!(cluster.read_feed().0, [(ChangeSource::Import, json!(1))]);
+}

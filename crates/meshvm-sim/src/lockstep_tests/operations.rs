@@ -1,10 +1,12 @@
 //! Requests about persisted operations that arrive late, or in an order that random faults rarely give.
 
 use meshvm_protocol::{
-    ControlRequest, CoordinatorId, CoordinatorRequest, ErrorKind, Operation, OperationDefinition, OperationError,
-    OperationKind, OperationRequest, OperationResponse, OperationState, RequestError, TaskOutput,
+    BackupId, CatalogEntry, ControlRequest, CoordinatorId, CoordinatorRequest, ErrorKind, InstallationPart, Operation,
+    OperationDefinition, OperationError, OperationKind, OperationRequest, OperationResponse, OperationState,
+    PartContent, RecordRequest, RequestError, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, TaskOutput,
 };
 
+use super::lost_disks::recover_cluster;
 use super::*;
 
 const STEP: &str = "step";
@@ -20,10 +22,21 @@ impl Cluster {
 
     /// Returns the id of its first coordinator.
     fn start_operation(&mut self, id: &str) -> CoordinatorId {
-        let definition = OperationDefinition { kind: OperationKind::Export, url: None, plan: String::new() };
-        let operation =
-            get_operation(self.send_control_request(ControlRequest::Start { id: id.to_owned(), nonce: 1, definition }));
-        CoordinatorId { operation_id: operation.id, epoch: operation.start_epoch }
+        get_coordinator(self.request_start(id, OperationKind::Export))
+    }
+
+    fn request_start(&mut self, id: &str, kind: OperationKind) -> Response {
+        let definition = OperationDefinition { kind, url: None, plan: String::new() };
+        self.send_control_request(ControlRequest::Start { id: id.to_owned(), nonce: 1, definition })
+    }
+
+    fn send_restore_request(&mut self, shard: ShardId, request: RestoreRequest) -> Response {
+        self.call_shard(shard, ShardRequest::Operations(OperationRequest::Restore(BackupId(1), request)))
+    }
+
+    fn begin_restore(&mut self, shard: ShardId) -> Response {
+        let run = RestoreRun { number: 1, scope: RestoreScope::RecordsAndJobs };
+        self.send_restore_request(shard, RestoreRequest::Advance(run, RestorePhase::Loading))
     }
 
     fn count_outputs(&mut self, id: &CoordinatorId) -> usize {
@@ -38,6 +51,12 @@ impl Cluster {
 fn get_operation(response: Response) -> Operation {
     let Response::Operations(OperationResponse::Operation(operation)) = response else { panic!("{response:?}") };
     *operation
+}
+
+#[track_caller]
+fn get_coordinator(response: Response) -> CoordinatorId {
+    let operation = get_operation(response);
+    CoordinatorId { operation_id: operation.id, epoch: operation.start_epoch }
 }
 
 #[track_caller]
@@ -116,5 +135,67 @@ fn late_copy_does_not_add_a_removed_location() {
         let response = cluster.send_control_request(request);
         let Response::Operations(OperationResponse::Locations(table)) = response else { panic!("{response:?}") };
         assert_eq!(table.urls.len(), expected_count);
+    }
+}
+
+/// The lost entries may have ended each of them. Only an import has a cleanup, and that deletes no file.
+#[test]
+fn recovery_of_the_metadata_shard_ends_its_unfinished_operations() {
+    let mut cluster = Cluster::elect_first_leader();
+    for kind in [OperationKind::Import, OperationKind::Backup, OperationKind::Export, OperationKind::BackupPrune] {
+        cluster.request_start(&kind.to_string(), kind);
+    }
+    cluster.send_control_request(ControlRequest::Cancel("export".to_owned(), OperationKind::Export));
+    let coordinator = cluster.start_operation("finished");
+    let finished = get_operation(cluster.coordinate(&coordinator, CoordinatorRequest::Succeed("{}".to_owned())));
+    cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+    let [image, ..] = cluster.copy_disks();
+    recover_cluster(&mut cluster, &[image, DiskImage::default(), DiskImage::default()]);
+
+    let mut read_operation = |id: &str| get_operation(cluster.send_control_request(ControlRequest::Get(id.to_owned())));
+    assert_eq!(read_operation("finished"), finished);
+    let import = read_operation("import");
+    assert!(matches!(import.state, OperationState::Aborting(_)) && import.is_committed, "{import:?}");
+    for operation in ["backup", "export", "backup_prune"].map(read_operation) {
+        assert!(
+            matches!(operation.state, OperationState::Ended(_)) && operation.is_ended_by_recovery(),
+            "{operation:?}"
+        );
+    }
+}
+
+#[test]
+fn restore_and_import_exclude_each_other() {
+    let mut cluster = Cluster::elect_first_leader();
+    let coordinator = get_coordinator(cluster.request_start("first", OperationKind::Import));
+    assert_conflict(cluster.begin_restore(ShardId::METADATA));
+    cluster.send_control_request(ControlRequest::Cancel("first".to_owned(), OperationKind::Import));
+    let response = cluster.begin_restore(ShardId::METADATA);
+    assert!(matches!(response, Response::Error(RequestError::Busy { .. })), "{response:?}");
+    cluster.coordinate(&coordinator, CoordinatorRequest::FinishAbort(None));
+    assert_eq!(cluster.begin_restore(ShardId::METADATA), Response::Done);
+    assert_eq!(
+        cluster.request_start("second", OperationKind::Import),
+        Response::Error(RequestError::RestoreIncomplete)
+    );
+
+    // After a recovery, only a data shard may know of the restore.
+    assert_eq!(cluster.begin_restore(ShardId(1)), Response::Done);
+    let part = InstallationPart { installation_id: 1, first_index: 0, content: PartContent::Close };
+    let response = cluster.call_shard(ShardId(1), ShardRequest::Records(RecordRequest::Install(part)));
+    assert!(matches!(response, Response::Records(_)), "{response:?}");
+}
+
+#[test]
+fn restore_stores_no_catalog_value_that_does_not_decode() {
+    let mut cluster = Cluster::elect_first_leader();
+    cluster.begin_restore(ShardId::METADATA);
+    // The key spaces of definitions, jobs, the counter, submissions, the migration, sources, the retention, writers and feeds.
+    for space in [8, 10, 12, 32, 35, 38, 41, 80, 155] {
+        let entry = CatalogEntry { key: vec![space].into(), value: vec![0xff].into() };
+        let response = cluster.send_restore_request(ShardId::METADATA, RestoreRequest::LoadCatalog(vec![entry]));
+        let is_refused =
+            matches!(&response, Response::Error(RequestError::Invalid(text)) if !text.contains("not a catalog key"));
+        assert!(is_refused, "key space {space}: {response:?}");
     }
 }

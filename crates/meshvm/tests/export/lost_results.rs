@@ -21,7 +21,7 @@ impl Bank {
         self.run_command("run mark.py --job-id marks --inputs inputs.jsonl").assert_success();
     }
 
-    fn lose_data_shard(&self) {
+    pub(crate) fn lose_data_shard(&self) {
         self.run_command("cluster wait --timeout=180").assert_success();
         self.lose_nodes(3);
     }
@@ -97,25 +97,40 @@ fn restore_adds_each_lost_result_of_a_stored_launch_once() {
 }
 
 #[test]
-fn restore_that_another_one_has_overtaken_does_not_advise_a_repeat() {
-    let bank = Bank::start_with_shards(1);
-    let backup = bank.create_backup("backup");
-    let (reader, mut writer) = std::io::pipe().unwrap();
-    let run = RestoreRun { number: 1, scope: RestoreScope::Records };
-    let restore = bank.client.restore_records(read_backup_id(&backup), run, Source::from_reader("the records", reader));
-    let message = std::thread::scope(|scope| {
-        scope.spawn(|| {
-            let format_row = |key: &str| json!({"partition": "p", "key": key, "value": "x".repeat(1000)});
-            // A restore reads whole chunks.
-            (0..2000).for_each(|index| writeln!(writer, "{}", format_row(&index.to_string())).unwrap());
-            wait_until("the row is stored", TIMEOUT, || Ok(bank.run_command("get p 0").code == Some(0))).unwrap();
-            bank.advance_restore(&backup, run.scope, RestorePhase::Complete).unwrap();
-            writeln!(writer, "{}", format_row("last")).unwrap();
-            drop(writer);
+fn restore_that_another_one_has_overtaken_succeeds_unless_that_has_replaced_it() {
+    for is_replaced in [false, true] {
+        let bank = Bank::start_with_shards(1);
+        let backup = bank.create_backup("backup");
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let run = RestoreRun { number: 1, scope: RestoreScope::Records };
+        let restore =
+            bank.client.restore_records(read_backup_id(&backup), run, Source::from_reader("the records", reader));
+        let outcome = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let format_row = |key: &str| json!({"partition": "p", "key": key, "value": "x".repeat(1000)});
+                // A restore reads whole chunks.
+                (0..2000).for_each(|index| writeln!(writer, "{}", format_row(&index.to_string())).unwrap());
+                wait_until("the row is stored", TIMEOUT, || Ok(bank.run_command("get p 0").code == Some(0))).unwrap();
+                if is_replaced {
+                    bank.run_command("restore --abandon").assert_success();
+                } else {
+                    bank.advance_restore(&backup, run.scope, RestorePhase::Launching).unwrap();
+                }
+                writeln!(writer, "{}", format_row("last")).unwrap();
+                drop(writer);
+            });
+            bank.runtime.block_on(restore).map_err(|error| error.to_string())
         });
-        bank.runtime.block_on(restore).unwrap_err().to_string()
-    });
-    assert!(message.contains("another `meshvm restore`") && !message.contains("repeat"), "{message}");
+        match outcome {
+            Ok(()) => assert!(!is_replaced),
+            Err(message) => assert!(
+                is_replaced && message.contains("another `meshvm restore`") && !message.contains("repeat"),
+                "{message}"
+            ),
+        }
+        assert_ne!(bank.run_command("get p last").code, Some(0));
+        bank.run_credit("credits", "0").assert_success();
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::Bank;
 use crate::support::TIMEOUT;
 
 /// Returns the contents of all files below `directory`.
-fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub(crate) fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut files = BTreeMap::new();
     for path in std::fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {
@@ -23,28 +23,28 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 /// A directory that is a location of several clusters.
-struct Location(tempfile::TempDir);
+pub(crate) struct Location(pub(crate) tempfile::TempDir);
 
 impl Location {
-    fn create() -> Self {
+    pub(crate) fn create() -> Self {
         Self(tempfile::tempdir().unwrap())
     }
 
-    fn get_url(&self) -> String {
+    pub(crate) fn get_url(&self) -> String {
         format!("file://{}/backups", self.0.path().display())
     }
 
-    fn allow(&self, bank: Bank) -> Bank {
+    pub(crate) fn allow(&self, bank: Bank) -> Bank {
         bank.run_command(&format!("location add shared file://{}", self.0.path().display())).assert_success();
         bank
     }
 
-    fn start_cluster(&self, shard_count: u32) -> Bank {
+    pub(crate) fn start_cluster(&self, shard_count: u32) -> Bank {
         self.allow(Bank::start_with_shards(shard_count))
     }
 
     /// Runs `command` with the URL as its last argument.
-    fn run_json(&self, bank: &Bank, command: &str) -> Value {
+    pub(crate) fn run_json(&self, bank: &Bank, command: &str) -> Value {
         bank.run_command(&format!("{command} {} --json", self.get_url())).assert_success().parse_json()
     }
 }
@@ -56,7 +56,7 @@ impl Bank {
         lines
     }
 
-    fn import_parcels(&self, indexes: std::ops::Range<usize>, version: usize) {
+    pub(crate) fn import_parcels(&self, indexes: std::ops::Range<usize>, version: usize) {
         let create_record = |index: usize| {
             let value = json!({"version": version, "note": format!("{:x}", index.wrapping_mul(0x9e37_79b9_7f4a_7c15))});
             json!({"partition": format!("parcel/{}", index / 50), "key": format!("{:05}", index % 50), "value": value})
@@ -239,7 +239,7 @@ fn backup_excludes_a_prune_and_leaves_nothing_if_it_is_cancelled() {
 }
 
 #[test]
-fn backup_has_no_locations_or_operations() {
+fn backup_has_no_locations_and_no_backups_with_generated_ids() {
     let location = Location::create();
     let (source, target) = (location.start_cluster(1), Bank::start_with_shards(1));
     location.run_json(&source, "backup");

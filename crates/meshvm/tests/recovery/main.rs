@@ -117,7 +117,7 @@ fn shard_restarts_from_a_lagging_replica_and_runs_nothing_twice() {
     wait_for_lost_shards(test, 3);
 
     test.run_client(&["cluster", "recover"]).assert_error("shard 1 restarts from node 4");
-    let report = test.run_client(&[&RECOVER[..], &["--json"]].concat()).assert_success().parse_json();
+    let report = test.run_client(&[&RECOVER[..], &["--forget-jobs", "--json"]].concat()).assert_success().parse_json();
     let job = report["jobs"].as_array().unwrap().iter().find(|job| job["id"] == "lost").unwrap();
     let [finished_count, unknown_count] = ["finished_count", "unknown_count"].map(|name| job[name].as_u64().unwrap());
     assert!(unknown_count > 0 && finished_count + unknown_count == PROGRAM_COUNT as u64, "{report}");
@@ -193,7 +193,7 @@ fn lost_job_ids_need_a_second_confirmation() {
     wait_for_lost_shards(test, 6);
     test.run_client(&RECOVER).assert_error("--forget-jobs");
     assert!(!test.cluster.get_health().is_available);
-    wait_for_lost_shards(test, 1);
+    wait_for_lost_shards(test, 6);
     let report = test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat()).assert_success();
     assert!(report.stdout.contains("The ids of jobs may be lost"), "{report:?}");
     run_job(test, "after").assert_success();

@@ -6,15 +6,17 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use anyhow::{Context, ensure};
 use meshvm_protocol::format::decode_as_version;
-use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobNumber, JobPhase, JobSummary, ProgramState};
+use meshvm_protocol::{
+    BackupId, FIRST_CLUSTER_VERSION, Incarnation, JobEntry, JobNumber, JobPhase, JobSummary, ProgramState,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{ClientError, Result};
+use crate::{Client, ClientError, Result};
 
-/// Version 2 has the same files, with the catalog records of its release.
-pub(super) const FORMAT_VERSION: u32 = 4;
+/// Version 2 has the same files, with the catalog records of its release. Version 5 adds finished operations to the catalog.
+pub(super) const FORMAT_VERSION: u32 = 5;
 pub(super) const MANIFEST_FILE: &str = "backup.json";
 /// JSON lines, as in an export.
 pub(crate) const RECORDS_FILE: &str = "records.jsonl.zst";
@@ -42,20 +44,21 @@ pub struct BackupHeader {
     pub last_job: Option<JobSummary>,
 }
 
+impl Client {
+    /// A backup has no later format than its cluster, whose nodes may have to read it.
+    pub async fn choose_backup_format_version(&self) -> Result<u32> {
+        Ok(if self.is_version_active(FORMAT_VERSION).await? { FORMAT_VERSION } else { FIRST_CLUSTER_VERSION })
+    }
+}
+
 impl BackupHeader {
     pub fn new(
         id: BackupId,
+        format_version: u32,
         data_shard_count: usize,
         JobTally { incarnation, counts, last_job, .. }: JobTally,
     ) -> Self {
-        Self {
-            format_version: FORMAT_VERSION,
-            id,
-            incarnation,
-            data_shard_count: Some(data_shard_count),
-            counts,
-            last_job,
-        }
+        Self { format_version, id, incarnation, data_shard_count: Some(data_shard_count), counts, last_job }
     }
 }
 
@@ -88,8 +91,9 @@ pub fn decode_manifest<T: DeserializeOwned>(content: &[u8], file_name: &str) -> 
         let mut manifest: serde_json::Value = serde_json::from_slice(content).context("it is not JSON")?;
         let checksum = manifest.as_object_mut().and_then(|members| members.remove(MANIFEST_CHECKSUM_MEMBER));
         let version = manifest["format_version"].as_u64().context("it has no format version")?;
-        let is_intact =
-            checksum.map_or(version != 4, |checksum| checksum == compute_manifest_checksum(manifest.clone()));
+        let is_intact = checksum.map_or(!(4..=FORMAT_VERSION.into()).contains(&version), |checksum| {
+            checksum == compute_manifest_checksum(manifest.clone())
+        });
         ensure!(is_intact, "it does not match its checksum");
         Ok((version, manifest))
     };

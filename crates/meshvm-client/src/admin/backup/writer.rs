@@ -32,7 +32,9 @@ impl Client {
         directory: PathBuf,
         on_progress: impl Fn(u64),
     ) -> Result<BackupCounts, ClientError> {
-        let writer = BackupWriter::create(directory, self.map().data_shards().count()).map_err(ClientError::Backup)?;
+        let format_version = self.choose_backup_format_version().await?;
+        let writer = BackupWriter::create(directory, format_version, self.map().data_shards().count())
+            .map_err(ClientError::Backup)?;
         let outcome = writer.write_blocks(self.read_backup(), on_progress).await;
         outcome.map_err(|error| error.downcast().unwrap_or_else(ClientError::Backup))
     }
@@ -67,6 +69,7 @@ impl DataFile {
 /// Holds a lock on the jobs file, which excludes other writers from the directory and ends with the process.
 struct BackupWriter {
     directory: PathBuf,
+    format_version: u32,
     data_shard_count: usize,
     records: DataFile,
     jobs: DataFile,
@@ -74,7 +77,7 @@ struct BackupWriter {
 
 impl BackupWriter {
     /// Replaces the files of an interrupted backup.
-    fn create(directory: PathBuf, data_shard_count: usize) -> Result<Self> {
+    fn create(directory: PathBuf, format_version: u32, data_shard_count: usize) -> Result<Self> {
         let [manifest_path, records_path, jobs_path] =
             [MANIFEST_FILE, RECORDS_FILE, JOBS_FILE].map(|name| directory.join(name));
         let refuse_existing = |path: &Path| {
@@ -104,7 +107,7 @@ impl BackupWriter {
         let records = DataFile::open(&records_path)?;
         records.file.set_len(0)?;
         jobs.file.set_len(0)?;
-        Ok(Self { directory, data_shard_count, records, jobs })
+        Ok(Self { directory, format_version, data_shard_count, records, jobs })
     }
 
     async fn write_blocks(
@@ -149,7 +152,7 @@ impl BackupWriter {
             }
         }
         Ok(Manifest {
-            header: BackupHeader::new(BackupId(Random.random()), self.data_shard_count, tally),
+            header: BackupHeader::new(BackupId(Random.random()), self.format_version, self.data_shard_count, tally),
             records_checksum: self.records.finish()?,
             jobs_checksum: self.jobs.finish()?,
         })

@@ -1,5 +1,5 @@
-//! The first phase of a restore into a cluster that has the jobs of the backup: each shard gets the launches, results and
-//! combined values that a recovery has lost. The records follow. Both phases are repeated until the shard leaves
+//! The first phase of a restore into a cluster that has the jobs of the backup: each shard gets the launches, results,
+//! combined values and lists of sweeps that a recovery has lost. The records follow. Both phases are repeated until the shard leaves
 //! `RestorePhase::Loading`.
 
 use std::collections::btree_map::Entry;
@@ -8,7 +8,8 @@ use std::pin::pin;
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
-    JobEntry, JobEvent, JobNumber, JobPhase, JobRecord, ProgramState, RequestError, RestoreRequest, ShardId,
+    CLUSTER_VERSION_5, ChildState, JobEntry, JobEvent, JobNumber, JobPhase, JobRecord, ProgramState, RequestError,
+    RestoreRequest, ShardId,
 };
 
 use super::load_shard;
@@ -35,17 +36,27 @@ impl Client {
         let mut result_queues = ShardQueues::new(&window, |shard, queue| {
             load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadResults)
         });
+        let mut home_queues = ShardQueues::new(&window, |shard, queue| {
+            load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadHistory)
+        });
+        let may_load_home_entries = self.is_version_active(CLUSTER_VERSION_5).await?;
         // Read before the first load of each job, so that it has no launch that this command has added.
         let (mut unfinished_ids, mut retry_origins) = (BTreeMap::new(), Vec::new());
         let mut folded_counts = BTreeMap::<JobNumber, u64>::new();
         let mut blocks = pin!(backup.read_job_blocks());
         while let Some(block) = blocks.try_next().await? {
-            let (mut programs, mut results) = (Vec::new(), Vec::new());
+            let (mut programs, mut results, mut home_entries) = (Vec::new(), Vec::new(), Vec::new());
             for entry in block {
                 match entry {
                     JobEntry::RetryOrigin(origin) => retry_origins.push(origin),
                     JobEntry::CombinedValue(job, value) if job_ids.contains_key(&job) => {
                         *folded_counts.entry(job).or_default() += value.totals.program_count;
+                    }
+                    JobEntry::IdBlock(job, address, block) if job_ids.contains_key(&job) => {
+                        home_entries.push(self.route_id_block(job, address, block))
+                    }
+                    JobEntry::Child(job, path, state @ ChildState::Finished { .. }) if job_ids.contains_key(&job) => {
+                        home_entries.push(self.route_child(backup, job, path, state))
                     }
                     JobEntry::Program(_, ProgramState::Queued { .. }) => {}
                     JobEntry::Program(program, state) if job_ids.contains_key(&program.job) => {
@@ -61,6 +72,10 @@ impl Client {
                     _ => {}
                 }
             }
+            home_entries.retain(|(shard, ..)| may_load_home_entries && !loaded_shards.contains(shard));
+            for group in group_by_shard(home_entries) {
+                home_queues.push_group(group).await?;
+            }
             for group in group_by_shard(programs) {
                 program_queues.push_group(group).await?;
             }
@@ -68,6 +83,7 @@ impl Client {
                 result_queues.push_group(group).await?;
             }
         }
+        home_queues.finish().await?;
         program_queues.finish().await?;
         result_queues.finish().await?;
         self.load_lost_values(backup, folded_counts, loaded_shards).await?;

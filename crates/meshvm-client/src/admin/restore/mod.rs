@@ -17,10 +17,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
-    BackupId, ChildState, ClusterMap, ClusterRequest, CombinedValue, HistoryBlock, Incarnation, JobEntry, JobNumber,
-    JobPhase, JobRecord, JobRequest, Launch, LaunchedProgram, OperationRequest, OperationResponse, ProgramResult,
-    ProgramState, RecoveryStep, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope,
-    RestoreStatus, RestoredResult, RetryOrigin, ShardId, ShardRequest, SuspendedState, mark_unknown_shards,
+    BackupId, CLUSTER_VERSION_5, ChildState, ClusterMap, ClusterRequest, CombinedValue, HistoryBlock, IdBlock,
+    IdBlockAddress, Incarnation, JobEntry, JobNumber, JobPhase, JobRecord, JobRequest, Launch, LaunchedProgram,
+    OperationRequest, OperationResponse, ProgramPath, ProgramResult, ProgramState, RecoveryStep, RequestError,
+    Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RestoreStatus, RestoredResult, RetryOrigin,
+    ShardId, ShardRequest, SuspendedState, mark_unknown_shards,
 };
 use tokio::time::sleep;
 
@@ -105,7 +106,8 @@ impl Client {
             self.record_retry_origins(retry_origins.into_iter().collect()).await?;
             self.record_last_job(backup.get_id(), &jobs, loaded_shards).await?;
             self.purge_deleted_jobs(backup.get_id(), &jobs).await?;
-            backup.load_records(self, loaded_shards).await
+            backup.load_records(self, loaded_shards).await?;
+            self.merge_catalog(backup, loaded_shards).await
         };
         self.run_phases(backup.get_id(), run, prepare, load, backup.launch_programs(self)).await
     }
@@ -162,7 +164,8 @@ impl Client {
     pub async fn restore_onto_jobs(&self, backup: &impl RestoreSource, run: RestoreRun) -> Result<()> {
         let load = async |loaded_shards: &BTreeSet<ShardId>| {
             self.load_lost_results(backup, loaded_shards).await?;
-            backup.load_records(self, loaded_shards).await
+            backup.load_records(self, loaded_shards).await?;
+            self.merge_catalog(backup, loaded_shards).await
         };
         self.run_record_phases(backup.get_id(), run, load).await
     }
@@ -256,8 +259,30 @@ impl Client {
         Ok(self.list_restore_statuses(id).await?.into_iter().flat_map(|(_, status)| status.running_jobs).collect())
     }
 
-    /// `load` gets the shards to skip. They have the whole backup, and may have later writes.
+    /// Like `advance_phases`, but succeeds if another command has completed this restore or a later one of the same backup.
+    /// After an error, the caller could repeat the command, which would begin a new restore and overwrite later writes.
     async fn run_phases(
+        &self,
+        id: BackupId,
+        run: RestoreRun,
+        prepare: impl Future<Output = Result<()>>,
+        load: impl AsyncFnOnce(&BTreeSet<ShardId>) -> Result<()>,
+        launch: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let outcome = Box::pin(self.advance_phases(id, run, prepare, load, launch)).await;
+        let is_complete = |(_, status): &(ShardId, RestoreStatus)| {
+            status.phase == Some(RestorePhase::Complete) && status.run.number >= run.number
+        };
+        if outcome.is_err()
+            && self.list_restore_statuses(id).await.is_ok_and(|statuses| statuses.iter().all(is_complete))
+        {
+            return Ok(());
+        }
+        outcome
+    }
+
+    /// `load` gets the shards to skip. They have the whole backup, and may have later writes.
+    async fn advance_phases(
         &self,
         id: BackupId,
         run: RestoreRun,
@@ -290,7 +315,7 @@ impl Client {
         if loaded_shards.len() < statuses.len()
             && let Err(error) = load(&loaded_shards).await
         {
-            return Err(self.explain_load_error(id, run, &loaded_shards, error).await);
+            self.check_overtaken_load(id, run, &statuses, error).await?;
         }
         advance_catalog(RestorePhase::Launching).await?;
         // The data shards still refuse other writes, so the feeds miss none.
@@ -306,28 +331,30 @@ impl Client {
         Ok(())
     }
 
-    /// The refusal of an import advises a repeat. After another command has completed the restore, that is a new restore.
-    async fn explain_load_error(
+    /// Follows the `error` of a load that began with `earlier_statuses`. Succeeds if another command has completed that load.
+    async fn check_overtaken_load(
         &self,
         id: BackupId,
         run: RestoreRun,
-        loaded_shards: &BTreeSet<ShardId>,
+        earlier_statuses: &[(ShardId, RestoreStatus)],
         error: ClientError,
-    ) -> ClientError {
-        let has_left_loading = |(shard, status): &(ShardId, RestoreStatus)| {
-            let is_later = (status.run.number, status.phase) > (run.number, Some(RestorePhase::Loading));
-            is_later && !loaded_shards.contains(shard)
-        };
-        if matches!(error, ClientError::Refused(_))
-            && self.list_restore_statuses(id).await.is_ok_and(|statuses| statuses.iter().any(has_left_loading))
-        {
-            return ClientError::InvalidArgument(
-                "another `meshvm restore` has loaded this backup meanwhile, or has replaced this restore; the outcome is \
-                 that of the other command, and a new restore would overwrite later writes"
+    ) -> Result<()> {
+        let Ok(statuses) = self.list_restore_statuses(id).await else { return Err(error) };
+        if statuses.iter().any(|(_, status)| status.run.number > run.number) {
+            return Err(ClientError::InvalidArgument(
+                "another `meshvm restore` has replaced this restore; the outcome is that of the other command, and a new \
+                 restore would overwrite later writes"
                     .to_owned(),
-            );
+            ));
         }
-        error
+        let earlier_statuses = BTreeMap::from_iter(earlier_statuses.iter().map(|(shard, status)| (shard, status)));
+        // A command advances a shard only after it has loaded all of them, but a recovery may lose what it has loaded.
+        let has_left_loading = statuses.iter().any(|(shard, status)| {
+            earlier_statuses[shard].phase == Some(RestorePhase::Loading) && status.phase > Some(RestorePhase::Loading)
+        });
+        let has_recovery =
+            statuses.iter().any(|(shard, status)| earlier_statuses[shard].incarnation != status.incarnation);
+        if has_left_loading && !has_recovery { Ok(()) } else { Err(error) }
     }
 
     /// Sends JSON lines to the shards of the restore of the backup `id`.
@@ -338,6 +365,26 @@ impl Client {
             Err(ClientError::ImportFailed { cause, .. } | ClientError::PartialImport { cause, .. }) => Err(*cause),
             outcome => outcome.map(drop),
         }
+    }
+
+    /// Loads the ids of operations and the epochs of writers. It follows the records, so that the repeat of an import does not
+    /// report rows that an abandoned restore lacks.
+    async fn merge_catalog(&self, backup: &impl StoredBackup, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
+        if loaded_shards.contains(&ShardId::METADATA) || !self.is_version_active(CLUSTER_VERSION_5).await? {
+            return Ok(());
+        }
+        let mut blocks = pin!(backup.read_job_blocks().try_filter(|block| std::future::ready(!block.is_empty())));
+        while let Some(block) = blocks.try_next().await? {
+            let extract_entry = |entry| if let JobEntry::Catalog(entry) = entry { Some(entry) } else { None };
+            let entries = Vec::from_iter(block.into_iter().filter_map(extract_entry));
+            // The catalog precedes all other blocks.
+            if entries.is_empty() {
+                break;
+            }
+            let request = OperationRequest::Restore(backup.get_id(), RestoreRequest::MergeCatalog(entries));
+            self.send_request(ShardId::METADATA, ShardRequest::Operations(request)).await?;
+        }
+        Ok(())
     }
 
     /// A deleted job has no programs, so nothing else would show a recovery that the catalog has lost it.
@@ -395,6 +442,8 @@ impl Client {
         if is_loading_catalog {
             send_to_catalog(RestoreRequest::BeginCatalog).await?;
         }
+        // A part of a backup lacks the summaries of the jobs.
+        let last_loaded_job = if is_loading_catalog { None } else { self.get_restore_status(id).await?.last_job };
         let mut blocks = pin!(backup.read_job_blocks());
         while let Some(block) = blocks.try_next().await? {
             let (mut catalog, mut programs, mut history, mut states) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
@@ -431,25 +480,15 @@ impl Client {
                         let byte_count = block.ids.iter().map(|id| size_of_val(id) + id.len()).sum::<usize>();
                         history.push((shard, size_of::<JobEntry>() + byte_count, JobEntry::ProgramIds(job, block)));
                     }
-                    JobEntry::Child(job, path, mut state) => {
-                        let (ChildState::Suspended(SuspendedState { packed_image: body, trace, .. })
-                        | ChildState::Finished { packed_outcome: body, trace }) = &mut state;
-                        *trace = self.convert_trace(backup, std::mem::take(trace));
-                        let byte_count = size_of::<JobEntry>() + path.root_id.len() + body.len() + trace.len();
-                        let home = self.map().locate_program(job, &path.root_id);
-                        history.push((home, byte_count, JobEntry::Child(job, path, state)));
-                    }
+                    JobEntry::Child(job, path, state) => history.push(self.route_child(backup, job, path, state)),
                     JobEntry::CombinedValue(job, value) => history.push(self.route_value(job, value)),
                     JobEntry::StartDeadline(job, ref program_id, _) => {
                         let home = self.map().locate_program(job, program_id);
                         history.push((home, size_of::<JobEntry>() + program_id.len(), entry));
                     }
                     // A backup also has the blocks of jobs that were created after its cut. Nothing would purge them.
-                    JobEntry::IdBlock(job, ..) if !jobs.contains_key(&job) => {}
-                    JobEntry::IdBlock(_, address, ref block) => {
-                        let shard = self.map().locate_id_list(address.origin.unwrap_or_default());
-                        history.push((shard, size_of::<JobEntry>() + block.0.len(), entry));
-                    }
+                    JobEntry::IdBlock(job, ..) if Some(job) > jobs.keys().next_back().copied().or(last_loaded_job) => {}
+                    JobEntry::IdBlock(job, address, block) => history.push(self.route_id_block(job, address, block)),
                     JobEntry::History(block) => history.extend(split_history_block(block, self.map())),
                     JobEntry::IncompleteHistory(ref numbers) => {
                         if incomplete_jobs.insert(numbers.clone()) {
@@ -516,6 +555,27 @@ impl Client {
     fn route_value(&self, job: JobNumber, value: CombinedValue) -> (ShardId, usize, JobEntry) {
         let home = self.map().locate_program(job, &value.first_program_id);
         (home, value.estimate_bytes(), JobEntry::CombinedValue(job, value))
+    }
+
+    /// Like `route_program`. A child belongs to the home of its root.
+    fn route_child(
+        &self,
+        backup: &impl StoredBackup,
+        job: JobNumber,
+        path: ProgramPath,
+        mut state: ChildState,
+    ) -> (ShardId, usize, JobEntry) {
+        let (ChildState::Suspended(SuspendedState { packed_image: body, trace, .. })
+        | ChildState::Finished { packed_outcome: body, trace }) = &mut state;
+        *trace = self.convert_trace(backup, std::mem::take(trace));
+        let byte_count = size_of::<JobEntry>() + path.root_id.len() + body.len() + trace.len();
+        (self.map().locate_program(job, &path.root_id), byte_count, JobEntry::Child(job, path, state))
+    }
+
+    /// Like `route_program`.
+    fn route_id_block(&self, job: JobNumber, address: IdBlockAddress, block: IdBlock) -> (ShardId, usize, JobEntry) {
+        let shard = self.map().locate_id_list(address.origin.unwrap_or_default());
+        (shard, size_of::<JobEntry>() + block.0.len(), JobEntry::IdBlock(job, address, block))
     }
 
     fn convert_trace(&self, backup: &impl StoredBackup, trace: Bytes) -> Bytes {

@@ -70,6 +70,13 @@ impl Client {
         may_overwrite: bool,
         on_notice: impl Fn(&str),
     ) -> Result<RestoreRun> {
+        let format_version = header.format_version;
+        if !self.is_version_active(format_version).await? {
+            return Err(ClientError::InvalidArgument(format!(
+                "the backup has format version {format_version}, which the cluster has not activated; run `meshvm cluster \
+                 upgrade` first"
+            )));
+        }
         self.choose_run(header.id, Some((backup, header)), may_overwrite, on_notice).await
     }
 

@@ -191,7 +191,7 @@ impl NodeLaunch {
             sleep(compute_poll_interval(self.start_time)).await;
             let operation = match self.client.read_operation(&operation_id).await {
                 Err(ClientError::Refused(RequestError::OperationNotFound(_))) => None,
-                operation => Some(operation?),
+                operation => Some(operation?).filter(|operation| !operation.is_ended_by_recovery()),
             };
             let refusal =
                 operation.as_ref().and_then(|operation| serde_json::from_str(operation.refusal.as_ref()?).ok());

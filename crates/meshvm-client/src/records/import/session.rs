@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,8 +11,8 @@ use futures_util::future::{join, join_all, try_join};
 use futures_util::stream::{self, FuturesOrdered};
 use futures_util::{Stream, StreamExt};
 use meshvm_protocol::{
-    BackupId, ClusterRequest, ClusterResponse, OperationRequest, Receipt, Record, RecordRequest, RecordResponse,
-    RequestError, Response, RestoreRequest, ShardId, ShardRequest, WriterEpoch,
+    BackupId, ClusterRequest, ClusterResponse, FeedRequest, FeedResponse, Incarnation, OperationRequest, Receipt,
+    Record, RecordRequest, RecordResponse, RequestError, Response, RestoreRequest, ShardId, ShardRequest, WriterEpoch,
 };
 use rand::Rng;
 use tokio::sync::Notify;
@@ -67,6 +67,8 @@ pub(super) struct ImportSession {
     progress: ImportProgress,
     pub(super) restored_backup: Option<BackupId>,
     token: Option<WriterEpoch>,
+    /// That of the cluster when `token` was checked on all shards.
+    fence_incarnation: Arc<OnceLock<Incarnation>>,
     /// `None` once the import is being fenced, after which no batch is sent.
     open_imports: Arc<Mutex<Option<BTreeMap<ShardId, OpenImport>>>>,
 }
@@ -105,6 +107,7 @@ impl ImportSession {
             progress,
             restored_backup,
             token,
+            fence_incarnation: Arc::default(),
             open_imports: Arc::new(Mutex::new(Some(BTreeMap::new()))),
         }
     }
@@ -112,10 +115,20 @@ impl ImportSession {
     /// Ends the lower epochs of the import's writer on all shards, also on those for which this import has no row.
     pub(super) async fn fence_writer(&self) -> Result<()> {
         let Some(token) = self.token.clone() else { return Ok(()) };
+        let incarnation = self.read_incarnation().await?;
+        self.fence_incarnation.get_or_init(|| incarnation);
         let request = ShardRequest::Records(RecordRequest::FenceWriter(token));
         // The metadata shard is first, so it has the highest epoch of any shard, and every writer.
         self.client.send_request(ShardId::METADATA, request.clone()).await?;
         self.client.broadcast_request(self.client.map().data_shards().collect(), request).await.map(drop)
+    }
+
+    /// The generation of the feeds names the incarnation, and every role may read it.
+    async fn read_incarnation(&self) -> Result<Incarnation> {
+        match self.client.send_request(ShardId::METADATA, ShardRequest::Feeds(FeedRequest::GetTable)).await? {
+            Response::Feeds(FeedResponse::Table(table)) => Ok(Incarnation::from_number(table.generation)),
+            _ => Err(ClientError::unexpected_response("the table of feeds")),
+        }
     }
 
     pub(super) async fn import_shard(self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
@@ -175,7 +188,14 @@ impl ImportSession {
         else {
             return Err(ClientError::unexpected_response("the id of an import"));
         };
-        Ok(ShardImport { shard, import_id, batch_index: 0, last_index: 0, last_receipt: Receipt::default() })
+        let import = ShardImport { shard, import_id, batch_index: 0, last_index: 0, last_receipt: Receipt::default() };
+        // A shard that a recovery has restarted since then may have lost a higher epoch.
+        if self.fence_incarnation.get().is_some_and(|&incarnation| incarnation < Incarnation::from_import_id(import_id))
+        {
+            self.record_state(&import, 0)?;
+            return Err(RequestError::ImportLost(shard).into());
+        }
+        Ok(import)
     }
 
     fn record_state(&self, import: &ShardImport, unacknowledged_batch_count: usize) -> Result<()> {

@@ -7,8 +7,9 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BATCH_BYTES, CatalogEntry, ChildState, HistoryBlock, HistoryPosition, JobCursor, JobEntry, JobNumber, JobPage,
-    JobPhase, JobRecord, JobSummary, ProgramReference, ProgramState, RetryOrigin, ShardId,
+    BATCH_BYTES, CLUSTER_VERSION_5, CatalogEntry, ChildState, HistoryBlock, HistoryPosition, JobCursor, JobEntry,
+    JobNumber, JobPage, JobPhase, JobRecord, JobSummary, Operation, ProgramReference, ProgramState, RetryOrigin,
+    ShardId,
 };
 use rustc_hash::FxHashSet;
 
@@ -156,6 +157,13 @@ fn add_catalog(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failu
     for prefix in iter_prefixes(|policy| policy.backup == Backup::Catalog) {
         let flow = scan_cut(&reader, page.clock, &prefix, first_key, |key, value| {
             let Some(value) = decode_cut_value(value)? else { return Ok(page.finish_key(key, 0)) };
+            // A leader of an earlier release logs no before-images of operations.
+            if key.starts_with(&keys::encode_operation(""))
+                && (page.context.cluster_version < CLUSTER_VERSION_5
+                    || !decode::<Operation>(value)?.belongs_in_backup())
+            {
+                return Ok(page.finish_key(key, value.len()));
+            }
             if key.starts_with(&keys::encode_catalog("")) {
                 let job = decode_job(value)?;
                 let origins = job.list_retry_origins();

@@ -1,6 +1,7 @@
 //! Exports, backups and restores. `tail` keeps the before-images that they read.
 
 mod catalog_fence;
+mod catalog_loads;
 mod cut_requests;
 mod cut_transfers;
 mod image_pages;

@@ -4,12 +4,13 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BackupId, CatalogEntry, CatalogResponse, CombinedValue, JobEntry, JobNumber, JobPhase, JobRecord, LaunchedProgram,
-    NAME_BYTES_MAX, OperationResponse, RequestError, Response, RestorePhase, RestoreRequest, RestoreScope,
-    RestoreStatus, RestoredResult, RunPhase, ShardId, SuspendedState, read_trace, unpack,
+    BackupId, CatalogEntry, CatalogResponse, ChildState, CombinedValue, JobEntry, JobNumber, JobPhase, JobRecord,
+    LaunchedProgram, NAME_BYTES_MAX, OperationResponse, RequestError, Response, RestorePhase, RestoreRequest,
+    RestoreScope, RestoreStatus, RestoredResult, RunPhase, ShardId, SuspendedState, read_trace, unpack,
 };
 use meshvm_vm::read_summary;
 
+use super::catalog_loads::{delete_catalog_page, load_catalog, merge_catalog};
 use super::job_pages::JOB_KEY_BYTES_MAX;
 use crate::codec::{decode, encode};
 use crate::context::Context;
@@ -19,6 +20,7 @@ use crate::leader::children::load_child;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use crate::leader::history::{load_history, mark_incomplete_jobs};
 use crate::leader::jobs::{decode_job, store_id_block};
+use crate::leader::operations::refuse_unfinished_import;
 use crate::leader::records::open_import;
 use crate::leader::tail::{
     Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, refuse_during_restore,
@@ -26,8 +28,8 @@ use crate::leader::tail::{
 use crate::state::link::IMAGE_BYTES_MAX;
 use crate::state::{Command, RestoredProgram, RetainedInput, Shard, StartDeadline, close_trace};
 use crate::store::keys::Space;
-use crate::store::policy::{Backup, Restore, iter_prefixes};
-use crate::store::{Key, Memtable, TableReader, keys};
+use crate::store::policy::{Restore, iter_prefixes};
+use crate::store::{Memtable, TableReader, keys};
 
 /// Twice that of a program, which leaves room for the entries of a restore within the 16 bits of its length.
 const TRACE_BYTES_MAX: usize = 8192;
@@ -91,20 +93,59 @@ fn compare_catalog(entries: Vec<CatalogEntry>, reader: &TableReader<'_>) -> Resu
     Ok(later_jobs)
 }
 
-/// Returns the last deleted key, or `None` if only the settings are left.
-fn delete_catalog_page(writes: &mut Memtable, reader: &TableReader<'_>) -> Result<Option<Key>> {
-    const PAGE_LENGTH: usize = 1000;
-    let mut last_key = None;
-    for prefix in iter_prefixes(|policy| (policy.backup, policy.restore) == (Backup::Catalog, Restore::WithJobs)) {
-        reader.scan(&prefix, &[], |key, _| {
-            if writes.len() >= PAGE_LENGTH {
-                return Ok(ControlFlow::Break(()));
-            }
-            writes.delete(last_key.insert(Key::from_slice(key)).clone());
-            Ok(ControlFlow::Continue(()))
-        })?;
+/// Returns the key space that `load_home_entry` stores `entry` in, or `None` if it is no entry of that function.
+fn find_home_space(entry: &JobEntry) -> Option<Space> {
+    match entry {
+        JobEntry::Child(_, _, ChildState::Finished { .. }) => Some(Space::ChildResult),
+        JobEntry::Child(_, _, ChildState::Suspended(_)) => Some(Space::RestoredState),
+        JobEntry::CombinedValue(..) => Some(Space::CombinedValue),
+        JobEntry::StartDeadline(..) => Some(Space::StartDeadline),
+        JobEntry::IdBlock(..) => Some(Space::ShardIdBlock),
+        JobEntry::ProgramIds(..) | JobEntry::History(_) | JobEntry::IncompleteHistory(_) => None,
+        // These have requests of their own.
+        JobEntry::Catalog(_)
+        | JobEntry::Summary(_)
+        | JobEntry::Definition(..)
+        | JobEntry::Program(..)
+        | JobEntry::RetryOrigin(_)
+        | JobEntry::Schedule(..) => None,
     }
-    Ok(last_key)
+}
+
+fn load_home_entry(
+    entry: JobEntry,
+    scope: RestoreScope,
+    writes: &mut Memtable,
+    tail: &mut Tail,
+    shard: &Shard,
+    context: &Context,
+) -> Result<(), Failure> {
+    let is_reload = scope == RestoreScope::Records;
+    if is_reload && find_home_space(&entry).is_none_or(|space| space.get_policy().restore != Restore::Reloaded) {
+        return Err(create_refusal("the current restore loads only records"));
+    }
+    match entry {
+        JobEntry::Child(job, ..) | JobEntry::CombinedValue(job, _) | JobEntry::IdBlock(job, ..)
+            if tail.get_job_flags().has_purge(job) || (is_reload && !may_reload_job(job, tail, shard)) => {}
+        JobEntry::CombinedValue(job, value) => load_combined_value(job, &value, writes, tail, shard, context)?,
+        JobEntry::StartDeadline(job, program_id, deadline) => {
+            check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
+            check_shard(&program_id, context.map.locate_program(job, &program_id), shard.id)?;
+            StartDeadline(deadline).add_to_writes(job, &program_id, writes);
+        }
+        JobEntry::IdBlock(job, address, block) => store_id_block((job, address, block), writes, tail)?,
+        JobEntry::Child(job, path, state) => {
+            // Excludes the last child, because a single one may be larger.
+            check_length("the batch of children", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
+            check_length("a trace", state.get_trace().len(), TRACE_BYTES_MAX)?;
+            // No restore replaces a result.
+            if !is_reload || tail.read(shard).get(&keys::encode_child_result(job, &path))?.is_none() {
+                load_child((job, path, state), writes, tail, shard, context)?;
+            }
+        }
+        _ => unreachable!("`find_home_space` has selected the entry"),
+    }
+    Ok(())
 }
 
 pub(crate) fn handle_restore_request(
@@ -135,6 +176,7 @@ pub(crate) fn handle_restore_request(
             let begins_restore = is_metadata && (run != status.run || status.phase.is_none());
             if begins_restore && backup != BackupId::EMPTY {
                 refuse_during_restore(&tail.read(shard), StoredRestore::is_incomplete)?;
+                refuse_unfinished_import(&tail.read(shard))?;
                 if run.scope == RestoreScope::RecordsAndJobs && status.last_job.is_some() {
                     return Err(create_refusal("the cluster has jobs; restore into a new cluster"));
                 }
@@ -200,14 +242,10 @@ pub(crate) fn handle_restore_request(
         RestoreRequest::LoadHistory(entries) if !is_metadata && status.run.scope == RestoreScope::Records => {
             refuse_during_backup(tail)?;
             for entry in entries {
-                let JobEntry::CombinedValue(job, value) = entry else {
-                    return Err(create_refusal("the current restore loads only records"));
-                };
-                if may_reload_job(job, tail, shard) {
-                    load_combined_value(job, &value, &mut writes, tail, shard, context)?;
-                }
+                load_home_entry(entry, status.run.scope, &mut writes, tail, shard, context)?;
             }
         }
+        RestoreRequest::MergeCatalog(entries) if is_metadata => writes = merge_catalog(entries, &tail.read(shard))?,
         _ if status.run.scope == RestoreScope::Records => {
             return Err(create_refusal("the current restore loads only records"));
         }
@@ -217,18 +255,7 @@ pub(crate) fn handle_restore_request(
             }
         }
         RestoreRequest::EndCatalog if is_metadata => writes.delete(keys::encode_partial_catalog()),
-        RestoreRequest::LoadCatalog(entries) if is_metadata => {
-            for CatalogEntry { key, value } in entries {
-                check_length("a catalog key", key.len(), JOB_KEY_BYTES_MAX)?;
-                let policy = Space::from_key(&key).map(Space::get_policy);
-                let Some(policy) = policy.filter(|policy| policy.backup == Backup::Catalog) else {
-                    return Err(create_invalid_failure(format!("{key:?} is not a catalog key")));
-                };
-                if policy.restore != Restore::Setting || tail.read(shard).get(&key)?.is_none() {
-                    writes.put(key[..].into(), value[..].into());
-                }
-            }
-        }
+        RestoreRequest::LoadCatalog(entries) if is_metadata => writes = load_catalog(entries, &tail.read(shard))?,
         RestoreRequest::LoadDefinition(job, definition) if is_metadata => {
             let key = keys::encode_job_definition(job);
             if tail.read(shard).get(&key)?.is_none() {
@@ -248,32 +275,10 @@ pub(crate) fn handle_restore_request(
             )));
         }
         RestoreRequest::LoadHistory(mut entries) if !is_metadata => {
-            let belongs_to_home = |entry: &mut JobEntry| {
-                matches!(
-                    entry,
-                    JobEntry::Child(..)
-                        | JobEntry::CombinedValue(..)
-                        | JobEntry::StartDeadline(..)
-                        | JobEntry::IdBlock(..)
-                )
-            };
-            let home_entries = Vec::from_iter(entries.extract_if(.., belongs_to_home));
+            let home_entries = Vec::from_iter(entries.extract_if(.., |entry| find_home_space(entry).is_some()));
             writes = load_history(entries, shard.id, &tail.read(shard), context)?;
             for entry in home_entries {
-                if let JobEntry::CombinedValue(job, value) = entry {
-                    load_combined_value(job, &value, &mut writes, tail, shard, context)?;
-                } else if let JobEntry::StartDeadline(job, program_id, deadline) = entry {
-                    check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
-                    check_shard(&program_id, context.map.locate_program(job, &program_id), shard.id)?;
-                    StartDeadline(deadline).add_to_writes(job, &program_id, &mut writes);
-                } else if let JobEntry::IdBlock(job, address, block) = entry {
-                    store_id_block((job, address, block), &mut writes, tail)?;
-                } else if let JobEntry::Child(job, path, state) = entry {
-                    // Excludes the last child, because a single one may be larger.
-                    check_length("the batch of children", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
-                    check_length("a trace", state.get_trace().len(), TRACE_BYTES_MAX)?;
-                    load_child((job, path, state), &mut writes, tail, shard, context)?;
-                }
+                load_home_entry(entry, status.run.scope, &mut writes, tail, shard, context)?;
             }
         }
         RestoreRequest::LoadStates(states) if !is_metadata => writes = load_states(states, tail, shard, context)?,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use meshvm_protocol::{Author, BATCH_BYTES, BlockPosition, FeedId, FeedPosition, FeedUsage, SpaceUse};
 
 use super::blocks::{Block, scan_blocks_after};
-use super::membership::remove_outdated_feeds;
+use super::membership::{is_placeholder, replace_outdated_feeds};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{NEXT_TICK, Timestamp};
@@ -256,7 +256,7 @@ impl FeedMaintenance {
 
     /// Also updates `usages`.
     pub(crate) fn run_step(&mut self, tail: &mut Tail, shard: &Shard, context: &Context) -> Result<()> {
-        remove_outdated_feeds(tail, shard, context)?;
+        replace_outdated_feeds(tail, shard, context)?;
         let time_ms = tail.feed_clock.advance(context.now);
         if !context.memory.can_run_stop() {
             self.schedule_step();
@@ -291,7 +291,11 @@ impl FeedMaintenance {
         }
         step.release_blocks(&mut feeds, tail)?;
         step.delete_snapshot(&mut feeds, tail)?;
-        let usages = feeds.feeds.iter().map(|feed| measure_usage(feed, shard, step.time_ms));
+        let usages = feeds
+            .feeds
+            .iter()
+            .filter(|feed| !is_placeholder(feed))
+            .map(|feed| measure_usage(feed, shard, step.time_ms));
         self.usages = usages.collect::<Result<_>>()?;
         let unstored_time = Duration::from_millis(time_ms - feeds.time_ms);
         if self.usages.iter().any(|usage| {

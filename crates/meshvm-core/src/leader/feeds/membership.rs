@@ -1,6 +1,11 @@
 //! Which feeds a data shard has.
 
-use meshvm_protocol::{BlockEnd, Feed, FeedId, FeedPosition, FeedProgress, FeedTable, RequestError, ShardId, SpaceUse};
+use std::time::Duration;
+
+use meshvm_protocol::{
+    BlockEnd, CLUSTER_VERSION_5, Feed, FeedDefinition, FeedId, FeedPosition, FeedProgress, FeedTable, RecoveryStep,
+    RequestError, ShardId, SpaceUse,
+};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -27,13 +32,43 @@ fn remove_feeds(feeds: &mut ShardFeeds, is_removed: impl Fn(FeedId) -> bool, tai
     }
 }
 
-/// Removes the feeds from before the shard's last restore or recovery.
-pub(crate) fn remove_outdated_feeds(tail: &mut Tail, shard: &Shard, context: &Context) -> Result<()> {
-    if !tail.get_feeds().feeds.is_empty() && tail.get_feeds().generation != read_generation(shard, &tail.read(shard))? {
-        let mut feeds = tail.get_feeds().clone();
-        remove_feeds(&mut feeds, |_| true, tail, context);
-        tail.store_feeds(feeds, Memtable::default(), context);
+/// Records all changes from the end of a recovery until the shard gets the table of that incarnation. The shard may have lost
+/// its feeds, so it cannot know which partitions those cover. No feed of a user has an empty name.
+fn create_placeholder(generation: u64) -> Feed {
+    let retention = Duration::from_secs(u32::MAX.into());
+    let definition =
+        FeedDefinition { name: String::new(), partition_prefix: String::new(), retention, has_snapshot: false };
+    Feed { id: FeedId(generation), definition, cut: None, is_ready: false }
+}
+
+pub(super) fn is_placeholder(feed: &ShardFeed) -> bool {
+    feed.definition.name.is_empty()
+}
+
+/// Removes the feeds from before the shard's last restore or recovery, and adds the placeholder after a recovery. It must
+/// precede the first write of each leader.
+pub(crate) fn replace_outdated_feeds(tail: &mut Tail, shard: &Shard, context: &Context) -> Result<()> {
+    let lacks_table = shard.id != ShardId::METADATA
+        && tail.get_feeds().generation < shard.ledger.incarnation.get_first_number()
+        // A metadata shard of an earlier release does not have an empty table installed.
+        && context.cluster_version >= CLUSTER_VERSION_5;
+    if tail.get_feeds().feeds.is_empty() && !lacks_table {
+        return Ok(());
     }
+    let generation = read_generation(shard, &tail.read(shard))?;
+    if tail.get_feeds().generation == generation {
+        return Ok(());
+    }
+    // A restore installs the table before the shard accepts other writes.
+    let needs_placeholder = lacks_table
+        && shard.ledger.has_committed(shard.ledger.incarnation, RecoveryStep::DropLocks)
+        && !StoredRestore::read(&tail.read(shard))?.is_some_and(|stored| stored.is_loading());
+    let (mut feeds, placeholder) = (tail.get_feeds().clone(), create_placeholder(generation));
+    remove_feeds(&mut feeds, |id| !needs_placeholder || id != placeholder.id, tail, context);
+    if needs_placeholder && feeds.feeds.is_empty() {
+        add_feed(&placeholder, &mut feeds, tail, shard, context)?;
+    }
+    tail.store_feeds(feeds, Memtable::default(), context);
     Ok(())
 }
 
@@ -82,11 +117,17 @@ pub(crate) fn install_table(
     let mut feeds = tail.get_feeds().clone();
     if (table.generation, table.version) > (feeds.generation, feeds.version) {
         (feeds.generation, feeds.version) = (table.generation, table.version);
+        let placeholder = feeds.feeds.iter().find(|feed| is_placeholder(feed)).cloned();
         remove_feeds(&mut feeds, |id| table.feeds.iter().all(|feed| feed.id != id), tail, context);
         for feed in &table.feeds {
             match feeds.feeds.iter_mut().find(|stored| stored.id == feed.id) {
                 // Otherwise the shard has lost the feed's beginning, and reads must fail.
-                None if !feed.is_ready && feed.cut.is_none() => add_feed(feed, &mut feeds, tail, shard, context)?,
+                None if !feed.is_ready && feed.cut.is_none() => match placeholder.clone() {
+                    Some(placeholder) if !feed.definition.has_snapshot => {
+                        feeds.feeds.push(ShardFeed { id: feed.id, definition: feed.definition.clone(), ..placeholder })
+                    }
+                    _ => add_feed(feed, &mut feeds, tail, shard, context)?,
+                },
                 Some(ShardFeed { snapshot: Some(snapshot), .. })
                     if let (Some(cut), SnapshotPhase::AwaitingCut) = (feed.cut, &snapshot.phase) =>
                 {

@@ -8,7 +8,7 @@ mod table;
 mod waiters;
 
 pub(crate) use self::maintenance::FeedMaintenance;
-pub(crate) use self::membership::{install_table, remove_outdated_feeds};
+pub(crate) use self::membership::{install_table, replace_outdated_feeds};
 pub(crate) use self::pages::{open_feed, read_feed_page};
 pub(crate) use self::table::{decide_table_request, read_job_ids};
 pub(crate) use self::waiters::FeedWaiters;

@@ -33,6 +33,8 @@ fn update_generation(
     if table.generation != generation {
         (table.generation, table.feeds) = (generation, Vec::new());
     }
+    // The data shards record all changes until they get a table of their incarnation, even an empty one.
+    table.version = table.version.max(shard.ledger.incarnation.get_first_number());
     reader.scan(&keys::encode_feed_definition(""), &[], |_, value| {
         let definition: FeedDefinition = decode(value.expect_inline())?;
         if table.find_feed(&definition.name).is_none() {

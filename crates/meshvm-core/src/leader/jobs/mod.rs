@@ -18,7 +18,7 @@ mod trace_requests;
 
 pub(crate) use self::calls::{Calls, WaitingCall};
 pub(crate) use self::catalog::{
-    LeaderProcess, decide_catalog_request, decide_definition_request, decode_job, read_last_job,
+    LeaderProcess, check_job_value, decide_catalog_request, decide_definition_request, decode_job, read_last_job,
 };
 pub(crate) use self::combined_values::{read_combined_values, read_unfolded_results};
 pub(crate) use self::delays::{DelayMonitor, announce_delay};

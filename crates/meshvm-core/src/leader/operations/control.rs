@@ -7,11 +7,13 @@ use meshvm_protocol::{
 
 use super::locations::{change_location, read_locations, require_location};
 use super::records::{
-    create_conflict_failure, find_operation, get_unix_time_ms, list_active_operations, list_operations, read_operation,
-    write_operation,
+    create_conflict_failure, find_next_number, find_operation, get_unix_time_ms, list_active_operations,
+    list_operations, read_operation, write_operation,
 };
 use crate::context::Context;
+use crate::error::create_busy_error;
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
+use crate::leader::tail::{StoredRestore, refuse_during_restore};
 use crate::store::{Memtable, TableReader, keys};
 
 /// All their coordinators run on one node.
@@ -65,11 +67,12 @@ fn start_operation(
     check_length("the plan of the operation", definition.plan.len(), OPERATION_PLAN_BYTES_MAX)?;
     let location = definition.url.as_ref().map(|url| require_location(reader, url)).transpose()?;
     check_exclusion(&definition, reader)?;
-    let order_key = keys::encode_operation_order(u64::MAX);
-    let latest = list_operations(reader, &order_key[..1], &order_key, 1)?.pop();
+    if definition.kind == OperationKind::Import {
+        refuse_during_restore(reader, StoredRestore::is_incomplete)?;
+    }
     let operation = Operation {
         id,
-        number: latest.map_or(1, |latest| latest.number + 1),
+        number: find_next_number(reader)?,
         nonce,
         definition,
         location,
@@ -107,6 +110,26 @@ fn check_exclusion(definition: &OperationDefinition, reader: &TableReader<'_>) -
                 "the {} {id:?} is using {other_url}; wait for that operation, or cancel it",
                 other.kind
             )));
+        }
+    }
+    Ok(())
+}
+
+/// Precedes the beginning of a restore. An import installs its shards at different times, so a restore between them would
+/// leave a mix of both.
+pub(crate) fn refuse_unfinished_import(reader: &TableReader<'_>) -> Result<(), Failure> {
+    for Operation { id, definition, state, .. } in list_active_operations(reader)? {
+        match state {
+            _ if definition.kind != OperationKind::Import => {}
+            OperationState::Running => {
+                return Err(create_conflict_failure(format!(
+                    "the import {id:?} is running, so the restore has not begun; wait for that operation, or cancel it"
+                )));
+            }
+            OperationState::Aborting(_) => {
+                return Err(Failure::Immediate(create_busy_error(format!("the import {id:?} is aborting"))));
+            }
+            OperationState::Ended(_) => {}
         }
     }
     Ok(())

@@ -5,9 +5,12 @@ mod control;
 mod coordination;
 mod locations;
 mod records;
+mod recovery;
 
-pub(crate) use self::control::decide_control_request;
+pub(crate) use self::control::{decide_control_request, refuse_unfinished_import};
 pub(crate) use self::coordination::decide_coordinator_request;
+pub(crate) use self::records::merge_operation;
+pub(crate) use self::recovery::end_recovered_operations;
 use crate::error::Result;
 use crate::state::Shard;
 use crate::store::keys;

@@ -7,7 +7,7 @@ use meshvm_protocol::{NAME_BYTES_MAX, Operation, RequestError};
 use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::error::Result;
-use crate::leader::failure::{Failure, check_length};
+use crate::leader::failure::{Failure, check_length, create_invalid_failure};
 use crate::store::{Memtable, TableReader, keys};
 
 pub(super) fn find_operation(reader: &TableReader<'_>, id: &str) -> Result<Option<Operation>, Failure> {
@@ -43,6 +43,35 @@ pub(super) fn list_operations(
         operation
     };
     ids.iter().map(|id| read_operation(reader, id).map(remove_plan)).collect()
+}
+
+pub(super) fn find_next_number(reader: &TableReader<'_>) -> Result<u64, Failure> {
+    let order_key = keys::encode_operation_order(u64::MAX);
+    Ok(list_operations(reader, &order_key[..1], &order_key, 1)?.pop().map_or(1, |latest| latest.number + 1))
+}
+
+/// Adds the writes that store a finished operation of a backup, unless the cluster has one with its id.
+pub(crate) fn merge_operation(
+    mut operation: Operation,
+    writes: &mut Memtable,
+    reader: &TableReader<'_>,
+) -> Result<(), Failure> {
+    if !operation.belongs_in_backup() {
+        return Err(create_invalid_failure(format!("no backup has the operation {:?}", operation.id)));
+    }
+    let reader = reader.overlay([&*writes]);
+    if find_operation(&reader, &operation.id)?.is_some() {
+        return Ok(());
+    }
+    if reader.get(&keys::encode_operation_order(operation.number))?.is_some() {
+        operation.number = find_next_number(&reader)?;
+    }
+    drop(reader);
+    // These belong to the history of the other cluster.
+    (operation.start_epoch, operation.task_generation, operation.first_kept_generation) = Default::default();
+    writes.put(keys::encode_operation_order(operation.number), operation.id.as_bytes().into());
+    write_operation(&operation, writes);
+    Ok(())
 }
 
 pub(super) fn list_active_operations(reader: &TableReader<'_>) -> Result<Vec<Operation>, Failure> {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
 use crate::error::Result;
-use crate::leader::failure::{Failure, check_length};
+use crate::leader::failure::{Failure, check_length, create_invalid_failure};
 use crate::store::{Memtable, TableReader, keys};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -65,6 +65,21 @@ pub(super) fn admit_writer(
     import_ids.extend(opened_id);
     writes.put(key, encode(&StoredWriter { epoch, import_ids })[..].into());
     Ok(closed_ids)
+}
+
+/// Adds the write that raises the writer with `key` to the epoch of `saved`, its value in a backup.
+pub(crate) fn merge_writer(
+    key: &[u8],
+    saved: &[u8],
+    writes: &mut Memtable,
+    reader: &TableReader<'_>,
+) -> Result<(), Failure> {
+    let StoredWriter { epoch, .. } =
+        decode(saved).map_err(|_| create_invalid_failure(format!("{key:?} has no epoch of a writer")))?;
+    if reader.get_inline(key)?.map(decode::<StoredWriter>).transpose()?.is_none_or(|stored| stored.epoch < epoch) {
+        writes.put(key.into(), encode(&StoredWriter { epoch, import_ids: Vec::new() })[..].into());
+    }
+    Ok(())
 }
 
 #[test]

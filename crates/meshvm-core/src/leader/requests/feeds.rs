@@ -8,7 +8,7 @@ use crate::io::RequestId;
 use crate::leader::Leader;
 use crate::leader::failure::{Failure, check_disk_space, create_invalid_failure};
 use crate::leader::feeds::{
-    decide_table_request, install_table, open_feed, read_feed_page, read_job_ids, remove_outdated_feeds,
+    decide_table_request, install_table, open_feed, read_feed_page, read_job_ids, replace_outdated_feeds,
 };
 use crate::state::Shard;
 
@@ -25,7 +25,7 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), Failure> {
         let Self { tail, feed_maintenance: maintenance, feed_waiters: waiters, .. } = self;
-        remove_outdated_feeds(tail, shard, context)?;
+        replace_outdated_feeds(tail, shard, context)?;
         let response = match (shard.id == ShardId::METADATA, request) {
             (true, FeedRequest::GetTable) => return self.handle_table_request(id, None, shard, context),
             (true, FeedRequest::ChangeTable(change)) => {

@@ -10,7 +10,7 @@ use crate::io::RequestId;
 use crate::leader::Leader;
 use crate::leader::export::{admit_installation, handle_restore_request, read_image_page};
 use crate::leader::failure::{Failure, check_disk_space, create_invalid_failure};
-use crate::leader::feeds::remove_outdated_feeds;
+use crate::leader::feeds::replace_outdated_feeds;
 use crate::leader::operations::{decide_control_request, decide_coordinator_request};
 use crate::state::Shard;
 use crate::store::Memtable;
@@ -54,7 +54,7 @@ impl Leader {
                     check_disk_space(shard.id, SpaceUse::NewData, context)?;
                 }
                 handle_restore_request(id, backup, request, &mut self.tail, shard, context)?;
-                remove_outdated_feeds(&mut self.tail, shard, context)?
+                replace_outdated_feeds(&mut self.tail, shard, context)?
             }
             OperationRequest::ReadImages(cut, first_key) => {
                 read_image_page(id, cut, &first_key, &mut self.tail, shard, context)?

@@ -1,6 +1,6 @@
 //! Dispatches reads and imports.
 
-use meshvm_protocol::{Incarnation, RecordRequest, RecordResponse, RequestError, Response};
+use meshvm_protocol::{Incarnation, PartContent, RecordRequest, RecordResponse, RequestError, Response};
 
 use super::Admission;
 use crate::context::Context;
@@ -27,10 +27,9 @@ pub(super) fn get_admission(request: &RecordRequest) -> Admission {
     }
 }
 
-/// The high half of `import_id` is the applied index at its opening. A log index names the last recovery that has restarted
-/// its shard, and that voids the import's receipts.
+/// A log index names the last recovery that has restarted its shard, and that voids the import's receipts.
 fn refuse_recovered_import(import_id: u128, shard: &Shard) -> Result<(), Failure> {
-    if Incarnation::from_number((import_id >> 64) as u64) < Incarnation::from_number(shard.applied.index) {
+    if Incarnation::from_import_id(import_id) < Incarnation::from_number(shard.applied.index) {
         return Err(Failure::Confirmed(RequestError::ImportLost(shard.id)));
     }
     Ok(())
@@ -99,7 +98,9 @@ impl Leader {
                 }
             }
             RecordRequest::Install(part) => {
-                refuse_during_restore(&self.tail.read(shard), StoredRestore::is_loading)?;
+                if !matches!(part.content, PartContent::Close) {
+                    refuse_during_restore(&self.tail.read(shard), StoredRestore::is_loading)?;
+                }
                 self.imports.install_part(id, part, &mut self.participant.locks, &mut self.tail, shard, context)?
             }
             RecordRequest::ImportFile { import_id, batches, known_index, content } => {

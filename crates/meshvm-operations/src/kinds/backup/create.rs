@@ -1,6 +1,6 @@
 //! The coordinator of `backup URL`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meshvm_client::{BackupHeader, BackupSummary, JobPart, JobTally, encode_manifest};
@@ -30,6 +30,17 @@ impl Plan {
         let files = self.earlier_files.get(shard_index).into_iter().flatten();
         let earlier_files = files.map(|file| (file.get_content_name().to_owned(), file.clone())).collect();
         Uploader { directory: self.point.get_cut_directory(cut.attempt), earlier_files }
+    }
+
+    fn summarize_backup(&self, manifest: &Manifest) -> BackupSummary {
+        let intact_files = self.earlier_files.iter().flatten().filter(|file| file.version.is_some());
+        let shared_names = BTreeSet::from_iter(intact_files.map(|file| &file.name));
+        let uploads = Vec::from_iter(manifest.iter_files().filter(|file| !shared_names.contains(&file.name)));
+        BackupSummary {
+            point: manifest.summarize(self.point),
+            uploaded_file_count: uploads.len() as u64,
+            uploaded_byte_count: uploads.iter().map(|file| file.byte_count).sum(),
+        }
     }
 }
 
@@ -69,24 +80,26 @@ async fn create_plan(coordinator: &Coordinator) -> Result<Plan> {
 
 pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<BackupSummary> {
     let (store, plan) = (coordinator.get_store()?, coordinator.run_step(PLAN_STEP, create_plan(coordinator)).await?);
+    // An earlier coordinator may have completed the restore point, and later ones may share its files.
+    if store.find(&plan.point.get_manifest_name()).await?.is_some() {
+        return Ok(plan.summarize_backup(&Manifest::read(plan.point, store).await?));
+    }
     let upload = async |coordinator: &Coordinator, cut: &StoredCut| upload_cut(coordinator, cut, &plan).await;
     let mut manifest = coordinator.run_with_cut(CutScope::RecordsAndJobs, upload).await?;
     // A task that was repeated elsewhere could still replace a file, and so change its version.
     coordinator.stop_tasks(false).await?;
-    let (objects, mut uploaded_file_count, mut uploaded_byte_count) = (list_files(store).await?, 0, 0);
+    let objects = list_files(store).await?;
     for file in manifest.iter_files_mut() {
         let object = objects.get(&file.name);
         file.check_size(object.map(|object| object.byte_count), store)?;
         if file.version.is_none() {
             file.version = object.map(|object| object.version.clone());
-            uploaded_file_count += 1;
-            uploaded_byte_count += file.byte_count;
         }
     }
     store.remove_partial_files(is_backup_file).await?;
     coordinator.commit().await?;
     store.write_staged(&plan.point.get_manifest_name(), encode_manifest(&manifest)?.into()).await?;
-    Ok(BackupSummary { point: manifest.summarize(plan.point), uploaded_file_count, uploaded_byte_count })
+    Ok(plan.summarize_backup(&manifest))
 }
 
 async fn upload_cut(coordinator: &Coordinator, cut: &StoredCut, plan: &Plan) -> Result<Manifest> {
@@ -142,19 +155,25 @@ async fn upload_cut(coordinator: &Coordinator, cut: &StoredCut, plan: &Plan) -> 
         let job_files = [running.files, home.files].concat();
         shards.push(ShardFiles { node: records.node, runs: records.runs, job_files, launch_file_count });
     }
+    let format_version = coordinator.client.choose_backup_format_version().await?;
     Ok(Manifest {
-        header: BackupHeader::new(BackupId(coordinator.operation.nonce.max(1)), shards.len(), tally),
+        header: BackupHeader::new(BackupId(coordinator.operation.nonce.max(1)), format_version, shards.len(), tally),
         created_at_ms: coordinator.operation.started_at_ms,
         catalog_files: catalog.files,
         shards,
     })
 }
 
+/// Deletes no manifest, and no file that one lists. Only the URL shows whether the restore point was completed, because the
+/// metadata shard may have gone back in time.
 pub(crate) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
     let Some(Plan { point, .. }) = coordinator.read_step(PLAN_STEP).await? else { return Ok(()) };
     let store = coordinator.get_store()?;
-    store.delete(&[point.get_manifest_name()]).await?;
     let files = store.list(&point.get_file_directory()).await?;
-    store.delete(&Vec::from_iter(files.into_iter().map(|object| object.name))).await?;
+    let mut unused_names = BTreeSet::from_iter(files.into_iter().map(|object| object.name));
+    for id in list_points(store).await?.into_iter().filter(|id| id.number >= point.number) {
+        Manifest::read(id, store).await?.iter_files().for_each(|file| _ = unused_names.remove(&file.name));
+    }
+    store.delete(&Vec::from_iter(unused_names)).await?;
     store.remove_partial_files(is_backup_file).await
 }

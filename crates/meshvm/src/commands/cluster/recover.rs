@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use meshvm_client::{Client, ClientError, RecoveryClient};
-use meshvm_protocol::{JobPhase, NodeId, RecoveryError, RecoveryPlan, RequestError, ShardId};
+use meshvm_protocol::{
+    Epoch, JobPhase, NodeId, OperationKind, RecoveryError, RecoveryPlan, RequestError, ShardId, StorageUrl,
+};
 use meshvm_transport::hash_token;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -20,13 +22,15 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const REVOCATION_NOTICE: &str =
     "shard 0 may lack a revocation, so every named token is revoked and must be created again";
+const OPERATION_ID_NOTICE: &str = "shard 0 may lack the ids of operations and jobs, and a command with a lost id would run \
+    again and could overwrite later writes; stop all clients that could repeat one, and add --forget-jobs";
 
 #[derive(Args)]
 pub(super) struct Arguments {
     /// Go ahead. Without this, the command only says what it would do
     #[arg(long)]
     accept_data_loss: bool,
-    /// Go on even if the ids of jobs are lost, so that a `run` with such an id would start a new job
+    /// Go on even if the ids of jobs or operations may be lost, so that a command with such an id would run again
     #[arg(long, requires = "accept_data_loss")]
     forget_jobs: bool,
     /// How long to wait for the shards
@@ -51,14 +55,24 @@ struct JobReport {
 }
 
 #[derive(Serialize)]
+struct OperationReport {
+    id: String,
+    kind: OperationKind,
+    url: Option<StorageUrl>,
+}
+
+#[derive(Serialize)]
 struct Report {
     shards: Vec<ShardReport>,
     /// They keep their logs, which may lack the last writes.
     unconfirmed_shards: BTreeSet<ShardId>,
     /// The jobs that have programs without a result.
     jobs: Vec<JobReport>,
+    /// The operations that the recovery has ended with an unknown outcome.
+    operations: Vec<OperationReport>,
     restarted_feed_count: usize,
     has_forgotten_jobs: bool,
+    has_forgotten_operations: bool,
     has_revoked_tokens: bool,
 }
 
@@ -84,11 +98,24 @@ impl fmt::Display for Report {
                 "job {id}: {finished_count} results; the outcome of {bound}{unknown_count} programs is unknown"
             )?;
         }
+        for OperationReport { id, kind, url } in &self.operations {
+            let (id, url) = (id.escape_debug(), url.as_ref().map(|url| format!(" of {url}")).unwrap_or_default());
+            writeln!(
+                formatter,
+                "operation {id}: the {kind}{url} is ended; its outcome is unknown, and no file was deleted"
+            )?;
+        }
         if self.restarted_feed_count > 0 {
             writeln!(formatter, "The feeds begin again here, and their earlier cursors are invalid.")?;
         }
         if self.has_forgotten_jobs {
             writeln!(formatter, "The ids of jobs may be lost. A `run` with such an id would run its programs again.")?;
+        }
+        if self.has_forgotten_operations {
+            writeln!(
+                formatter,
+                "The ids of operations may be lost. A command with such an --operation-id would run again."
+            )?;
         }
         if self.has_revoked_tokens {
             writeln!(formatter, "{REVOCATION_NOTICE}")?;
@@ -115,7 +142,9 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
         let lines =
             shards.iter().map(ToString::to_string).chain(unconfirmed_shards.iter().copied().map(describe_unconfirmed));
         let credentials = transport.client.options().credentials.as_ref();
-        let has_revoked_tokens = credentials.is_some() && shards.iter().any(|shard| shard.id == ShardId::METADATA);
+        let catalog_epoch = plan.find_restarted_catalog_epoch();
+        let has_revoked_tokens = credentials.is_some() && catalog_epoch.is_some();
+        let lines = lines.chain(catalog_epoch.map(|_| OPERATION_ID_NOTICE.to_owned()));
         let lines = lines.chain(has_revoked_tokens.then(|| REVOCATION_NOTICE.to_owned()));
         let own_hash = credentials.map(|credentials| hash_token(&credentials.get_token()));
         let has_named_token = transport.client.map().tokens.valid.iter().any(|token| Some(token.hash) == own_hash);
@@ -128,10 +157,15 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
             "nothing was changed; with --accept-data-loss, every unfinished program of the cluster is abandoned{}",
             lines.map(|line| format!("\n  {line}")).collect::<String>()
         );
+        ensure!(catalog_epoch.is_none() || arguments.forget_jobs, "nothing was changed, because {OPERATION_ID_NOTICE}");
         let has_forgotten_jobs = plan.execute(&transport, arguments.forget_jobs).await?;
         // The recovery cannot be repeated, so no error may suppress its report.
         let jobs = list_affected_jobs(&transport.client).await.unwrap_or_else(|error| {
             eprintln!("warning: the report lists no jobs, because {error}");
+            Vec::new()
+        });
+        let operations = list_ended_operations(&transport.client, catalog_epoch).await.unwrap_or_else(|error| {
+            eprintln!("warning: the report lists no operations, because {error}");
             Vec::new()
         });
         let restarted_feed_count = transport.client.settle_feeds().await.unwrap_or_else(|error| {
@@ -142,8 +176,10 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
             shards,
             unconfirmed_shards,
             jobs,
+            operations,
             restarted_feed_count,
             has_forgotten_jobs,
+            has_forgotten_operations: catalog_epoch.is_some(),
             has_revoked_tokens,
         })?;
         if let Err(error) = transport.client.repeat_purges(&plan.list_restarted_shards()).await {
@@ -161,6 +197,14 @@ async fn create_plan(transport: &RecoveryClient) -> Result<RecoveryPlan> {
             plan => return Ok(plan?),
         }
     }
+}
+
+async fn list_ended_operations(client: &Client, catalog_epoch: Option<Epoch>) -> Result<Vec<OperationReport>> {
+    let Some(first_epoch) = catalog_epoch else { return Ok(Vec::new()) };
+    let operations = client.list_recovered_operations(first_epoch).await?.into_iter();
+    Ok(operations
+        .map(|status| OperationReport { id: status.operation_id, kind: status.kind, url: status.url })
+        .collect())
 }
 
 async fn list_affected_jobs(client: &Client) -> Result<Vec<JobReport>> {

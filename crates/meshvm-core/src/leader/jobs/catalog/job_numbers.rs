@@ -24,7 +24,10 @@ pub(crate) struct LeaderProcess {
 
 /// Returns the last assigned number and the history in which it was assigned. Earlier format versions stored only the number.
 fn read_counter(reader: &TableReader<'_>) -> Result<(JobNumber, HistoryId)> {
-    let Some(mut stored) = reader.get_inline(&keys::encode_job_counter())? else { return Ok(Default::default()) };
+    reader.get_inline(&keys::encode_job_counter())?.map_or(Ok(Default::default()), decode_counter)
+}
+
+pub(super) fn decode_counter(mut stored: &[u8]) -> Result<(JobNumber, HistoryId)> {
     Ok((decode_next(&mut stored)?, if stored.is_empty() { None } else { decode(stored)? }))
 }
 

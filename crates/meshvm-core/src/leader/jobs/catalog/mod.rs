@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 
 use meshvm_protocol::{
     CatalogRequest, CatalogResponse, HistoryState, Incarnation, JobDefinition, JobEvent, JobNumber, JobPhase,
-    JobRecord, NAME_BYTES_MAX, RequestError, Response,
+    JobRecord, JobSource, NAME_BYTES_MAX, RequestError, Response,
 };
 use twox_hash::XxHash3_128;
 
@@ -24,6 +24,7 @@ use crate::error::FatalError;
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
 use crate::leader::tail::StoredRestore;
 use crate::state::Shard;
+use crate::store::keys::Space;
 use crate::store::{Key, Memtable, TableReader, keys};
 
 const PAGE_LENGTH: usize = 1000;
@@ -107,6 +108,20 @@ pub(crate) fn decode_job(value: &[u8]) -> Result<JobRecord, FatalError> {
         [RECORD_MARKER, RECORD_MARKER, record @ ..] => version_3::decode_job(record),
         [RECORD_MARKER, record @ ..] => version_2::decode_job(record),
         record => version_1::decode_job(record),
+    }
+}
+
+/// Fails unless `value` decodes as the catalog reads it in `space`. The other key spaces of jobs have uninterpreted bytes.
+pub(crate) fn check_job_value(space: Space, value: &[u8]) -> Result<(), FatalError> {
+    match space {
+        Space::Catalog => decode_job(value).map(drop),
+        Space::JobDefinition => decode::<JobDefinition>(value).map(drop),
+        Space::JobSource => decode::<JobSource>(value).map(drop),
+        Space::Submission => submissions::decode_submission(value).map(drop),
+        Space::JobCounter => job_numbers::decode_counter(value).map(drop),
+        Space::Retention => retention::decode_retention(value).map(drop),
+        Space::CatalogMigration => decode::<version_1::Migration>(value).map(drop),
+        _ => Ok(()),
     }
 }
 

@@ -8,12 +8,15 @@ use crate::error::FatalError;
 use crate::leader::failure::Failure;
 use crate::store::keys;
 
+pub(super) fn decode_retention(mut value: &[u8]) -> Result<RetentionSetting, FatalError> {
+    let duration = decode_next(&mut value)?;
+    // Format version 2 stored only the duration.
+    Ok(RetentionSetting { duration, version: if value.is_empty() { 0 } else { decode(value)? } })
+}
+
 impl Catalog<'_> {
     pub(super) fn read_retention(&self) -> Result<RetentionSetting, FatalError> {
-        let Some(mut value) = self.reader.get_inline(&keys::encode_retention())? else { return Ok(Default::default()) };
-        let duration = decode_next(&mut value)?;
-        // Format version 2 stored only the duration.
-        Ok(RetentionSetting { duration, version: if value.is_empty() { 0 } else { decode(value)? } })
+        self.reader.get_inline(&keys::encode_retention())?.map_or(Ok(Default::default()), decode_retention)
     }
 
     /// Stores `setting` if it is the successor of the stored one, and returns the one in effect.

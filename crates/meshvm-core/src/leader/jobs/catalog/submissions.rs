@@ -239,7 +239,7 @@ impl Catalog<'_> {
 }
 
 /// A submission of an earlier format version ends before `shard_lists`. The appended byte is the encoding of an empty one.
-fn decode_submission(value: &[u8]) -> Result<Submission, FatalError> {
+pub(super) fn decode_submission(value: &[u8]) -> Result<Submission, FatalError> {
     decode_next(&mut &[value, &[0]].concat()[..])
 }
 

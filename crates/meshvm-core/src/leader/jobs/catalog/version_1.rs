@@ -43,7 +43,7 @@ pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Migration {
+pub(super) struct Migration {
     next_key: Vec<u8>,
     scanned_count: usize,
     is_complete: bool,
