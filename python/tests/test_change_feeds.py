@@ -255,3 +255,44 @@ def test_restore_of_many_snapshots_stays_below_the_limit_on_open_cuts(start_clus
     assert "exports or backups are in progress" not in restore.stderr
     for name in names:
         assert sort_records(read_changes(cluster, name)[0]) == sort_records(build_records("p", 20))
+
+
+def test_writes_that_change_nothing_are_omitted_beyond_the_limit_of_old_values(client, run_job):
+    large = [{"partition": "limit/a", "key": f"large{index:02}", "value": "x" * 1_000_000} for index in range(18)]
+    client.import_records([*large, {"partition": "limit/a", "key": "unchanged", "value": 1}])
+    client.create_feed("limit", partitions="limit/")
+    source = """
+from meshvm import delete, hop, put
+
+def main(keys):
+    hop("limit/a")
+    put("unchanged", 1)
+    for key in [*keys, "never-stored"]:
+        delete(key)
+"""
+    keys = [record["key"] for record in large]
+    assert run_job("limit", keys, source=source) == ["completed"]
+    assert [change["key"] for change in read_changes(client, "limit")[0]] == keys
+    client.delete_feed("limit")
+
+
+def test_undo_gives_no_change_for_a_record_that_keeps_its_value(client, run_job):
+    client.import_records([{"partition": "idle/a", "key": key, "value": 1} for key in ("equal", "returned")])
+    source = """
+from meshvm import delete, hop, put
+
+def main(request):
+    for value in (2, 1):
+        hop("idle/a")
+        put("returned", value)
+        hop("elsewhere")
+    hop("idle/a")
+    put("equal", 1)
+    delete("absent")
+    put("new", 1)
+"""
+    assert run_job("idle", None, source=source) == ["completed"]
+    client.create_feed("idle", partitions="idle/")
+    client.get_job("idle").undo()
+    assert summarize_changes(read_changes(client, "idle")[0]) == [("new", "deleted", "undo", "idle")]
+    client.delete_feed("idle")

@@ -117,3 +117,13 @@ def test_row_does_not_run_again_when_its_decimal_id_comes_from_another_library(c
     with pytest.raises(MeshvmError, match="other trailing zeros"):
         client.run(program, pandas.DataFrame(columns), **options).wait()
     assert client.get(tmp_path.name, "total")["count"] == 2
+
+
+def test_call_notices_a_change_of_its_parameters_file(client, tmp_path):
+    program, path = tmp_path / "rate.py", tmp_path / "rate.json"
+    program.write_text("from meshvm import get_parameters\ndef main(amount):\n    return amount * get_parameters()\n")
+    path.write_text("2")
+    assert client.call("rates", program, id="first", input=100, parameters_file=path).value == 200
+    path.write_text("3")
+    with pytest.raises(MeshvmError, match="already exists"):
+        client.call("rates", program, id="second", input=100, parameters_file=path)

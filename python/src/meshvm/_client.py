@@ -329,14 +329,24 @@ class Run(Stream[Result]):
         return _RunIterator(self)
 
     def __next__(self) -> Result:
-        result = super().__next__()
-        self._unread_count = 0 if isinstance(result, CombinedResult) else self._unread_count - 1
-        if self._unread_count == 0:
-            # Its parent ends a daemon, such as a worker of a `Pool`, with SIGTERM, after which no finalizer runs.
-            if multiprocessing.current_process().daemon:
-                self._reader.record_delivery()
-            self._register_finalizer("job %s is not released, because its iterator was neither exhausted nor closed")
-        return result
+        try:
+            result = super().__next__()
+            self._unread_count = 0 if isinstance(result, CombinedResult) else self._unread_count - 1
+            if self._unread_count == 0:
+                self._finish_reading()
+            return result
+        except StopIteration:
+            raise
+        except BaseException:
+            # Reading on after a KeyboardInterrupt could skip this result.
+            self._reader.close()
+            raise
+
+    def _finish_reading(self) -> None:
+        # Its parent ends a daemon, such as a worker of a `Pool`, with SIGTERM, after which no finalizer runs.
+        if multiprocessing.current_process().daemon:
+            self._reader.record_delivery()
+        self._register_finalizer("job %s is not released, because its iterator was neither exhausted nor closed")
 
     def _register_finalizer(self, warning: str) -> None:
         arguments = (self._reader, warning, os.getpid(), _get_exception_ids())

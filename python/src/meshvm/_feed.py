@@ -20,17 +20,30 @@ class FeedReader(Iterator[dict[str, Any]]):
         self._lines = lines
 
     def __next__(self) -> dict[str, Any]:
-        return next(self._lines)
+        try:
+            return next(self._lines)
+        except StopIteration:
+            raise
+        except BaseException:
+            self.close()
+            raise
 
     def iter_batches(self) -> Iterator[FeedBatch]:
         """Group the unread lines by their cursors. A batch may have no changes."""
         changes: list[dict[str, Any]] = []
-        for line in self._lines:
-            if "cursor" in line:
-                yield FeedBatch(changes, line["cursor"])
-                changes = []
-            else:
-                changes.append(line)
+        try:
+            for line in self._lines:
+                if "cursor" in line:
+                    yield FeedBatch(changes, line["cursor"])
+                    changes = []
+                else:
+                    changes.append(line)
+        except GeneratorExit:
+            raise
+        except BaseException:
+            # The next cursor would cover the lost `changes`.
+            self.close()
+            raise
 
     def close(self) -> None:
         """Stop the read."""

@@ -1,6 +1,7 @@
 """The output of a call."""
 
 import json
+import os
 import threading
 import weakref
 from collections import deque
@@ -39,6 +40,7 @@ class CallReader:
         self._address = address
         # While it is set, `call` belongs to a `ReleaseThread`.
         self._return_notifier: weakref.ref[_FrameToken] | None = None
+        _READERS.add(self)
 
     def read_event(self) -> bool:
         """Add the next event to `lines` or `summary`. Return `False` if the call has succeeded instead."""
@@ -101,8 +103,20 @@ class CallReader:
             self.call.close()
 
 
+_READERS: weakref.WeakSet[CallReader] = weakref.WeakSet()
+
+
+def _drop_inherited_lines() -> None:
+    """They are the parent's. Without them, a forked child's next read reaches the call, which refuses it."""
+    for reader in _READERS:
+        reader.lines.clear()
+
+
+os.register_at_fork(after_in_child=_drop_inherited_lines)
+
+
 class Stream(Iterator[Item]):
-    """An iterator over records or results. Closing or dropping it stops the call, and so does Ctrl-C while it waits."""
+    """An iterator over records or results. Closing or dropping it stops the call, and so does Ctrl-C during `next`."""
 
     def __init__(self, reader: CallReader, convert_row: Callable[[Any], Item]) -> None:
         self._reader = reader
@@ -114,12 +128,13 @@ class Stream(Iterator[Item]):
         try:
             while not reader.lines and reader.read_event():
                 pass
+            if reader.lines:
+                return self._convert_row(self._parse_line(reader.lines.popleft()))
         except BaseException:
+            # Reading on after a KeyboardInterrupt could skip this row.
             reader.close()
             raise
-        if not reader.lines:
-            raise reader.finish(StopIteration)
-        return self._convert_row(self._parse_line(reader.lines.popleft()))
+        raise reader.finish(StopIteration)
 
     def to_arrow(self) -> "pyarrow.Table":
         """Wait for the unread items, and return them with a column for each member of a record or result."""

@@ -21,7 +21,7 @@ impl Client {
         extract_feed_response(self.send_request(shard, ShardRequest::Feeds(request)).await?)
     }
 
-    async fn broadcast_feed_request(&self, request: FeedRequest) -> Result<Vec<Response>> {
+    pub(crate) async fn broadcast_feed_request(&self, request: FeedRequest) -> Result<Vec<Response>> {
         let responses =
             self.broadcast_request(self.map().data_shards().collect(), ShardRequest::Feeds(request)).await?;
         Ok(responses.into_iter().map(|(_, response)| response).collect())

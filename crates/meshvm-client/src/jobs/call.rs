@@ -1,5 +1,6 @@
 //! Calls: one program in a long-lived job, launched and answered by one request to its home shard.
 
+use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -75,6 +76,12 @@ impl Client {
         input: &[u8],
     ) -> Result<impl Future<Output = Result<ResultBatch>> + use<>> {
         let launch = encode_launch(id, input, &mut Vec::new())?;
+        // The options are the key of the cached target, so they must have no path whose content can change.
+        let mut options = Cow::Borrowed(options);
+        if options.definition.parameters_file.is_some() {
+            options.to_mut().definition = Box::pin(options.definition.load_parameters()).await?;
+        }
+        let options = &*options;
         let (client, cell) = self.find_target(options).await;
         let Target { job, definition, .. } = cell.get_or_try_init(|| Box::pin(client.open_target(options))).await?;
         let home = self.map().locate_program(*job, &launch.program_id);

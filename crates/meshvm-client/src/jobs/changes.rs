@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_protocol::{
+use meshvm_protocol::{FeedRequest, 
     Author, HistoryRequest, HistoryResponse, HistoryState, JobNumber, JobRecord, JobRequest, JobResponse,
     ProgramIdBlock, REPLACED_BYTES_MAX, RecordWrite, Response, ShardId, ShardRequest, WriteEffect,
 };
@@ -64,6 +64,11 @@ impl Client {
         }
         let may_lack_retry = self.find_lost_retries(&job).await?.has_replaced_results();
         let is_finished = self.count_unfinished_programs(&jobs).await? == 0;
+        // An atomic program has its result before its participants have its writes. Once the job is finished, each of
+        // them waits for the job's locks instead.
+        if !is_finished {
+            self.broadcast_feed_request(FeedRequest::AwaitDecisions).await?;
+        }
         let homes: Vec<_> = self.map().data_shards().collect();
         let reads = stream::iter(homes).map(|home| self.read_program_ids(home, &jobs));
         let mut ids: Vec<_> = reads.buffer_unordered(EXPORT_CONCURRENCY).try_concat().await?;

@@ -50,10 +50,7 @@ impl DefinitionArguments {
         path: Option<PathBuf>,
         combines: bool,
     ) -> Result<(JobDefinition, JobSource)> {
-        let mut arguments = self.clone();
-        if let Some(path) = self.parameters_file.clone() {
-            arguments.parameters = Some(run_blocking(move || read_parameters(&path)).await?);
-        }
+        let arguments = self.load_parameters().await?;
         let texts =
             source.modules.values().chain([&source.source]).chain(&arguments.parameters).chain(&source.parameters);
         let is_small = texts.map(String::len).sum::<usize>() <= SMALL_PROGRAM_BYTES_MAX;
@@ -76,6 +73,15 @@ impl DefinitionArguments {
             Ok((arguments.apply_to(defaults), source))
         })
         .await
+    }
+
+    /// Returns these arguments with the current content of `parameters_file` in place of its path.
+    pub(crate) async fn load_parameters(&self) -> Result<Self> {
+        let mut arguments = self.clone();
+        if let Some(path) = arguments.parameters_file.take() {
+            arguments.parameters = Some(run_blocking(move || read_parameters(&path)).await?);
+        }
+        Ok(arguments)
     }
 
     pub(crate) fn has_parameters(&self) -> bool {

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all, try_join3};
-use meshvm_client::{Client, Inputs, RunOptions};
-use meshvm_protocol::{Budget, JobDefinition, Placement};
+use meshvm_client::{CallOptions, Client, Inputs, RunOptions};
+use meshvm_protocol::{JobSource, Budget, JobDefinition, Placement};
 use meshvm_serializability::undo::{Change, RecordName, UndoJob, UndoOutcome, UndoRound, build_source};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Context;
 use super::command::collect_lines;
@@ -20,6 +20,16 @@ use crate::violation::{require, violation};
 use crate::{Scenario, Violation};
 
 const SPIN_COUNT: u32 = 3000;
+const SERVICE_CALL_COUNT: usize = 4;
+const SERVICE_SOURCE: &str = "
+from meshvm import atomic, hop, put
+
+@atomic
+def main(partitions):
+    for partition in partitions:
+        hop(partition)
+        put('key', 1)
+";
 
 /// The plain module, then the atomic one.
 static MODULES: LazyLock<[Bytes; 2]> = LazyLock::new(|| {
@@ -34,6 +44,7 @@ impl Context {
                 UndoRound::generate(&format!("undo{round_index}-"), random.random_range(1..8), SPIN_COUNT, random)
             };
             try_join(self.run_undo_round(&round), self.run_undo_pipeline(&format!("pipeline{round_index}-"))).await?;
+            self.check_changes_of_calls(&format!("service{round_index}")).await?;
             self.history.borrow_mut().undo_count += 1;
         }
         Ok(())
@@ -70,6 +81,23 @@ impl Context {
         outcome.final_records = self.read_values(&round.partitions).await?;
         round.check_outcome(&outcome).map_err(|description| violation!(UndoIsExact, "{description}"))?;
         try_join_all(jobs.iter().map(|job| self.delete_job(&job.name))).await.map(drop)
+    }
+
+    /// A caller that has its result finds all of its changes, although other calls are unfinished.
+    async fn check_changes_of_calls(&self, job_id: &str) -> Result<(), Violation> {
+        let source = Some(JobSource { source: SERVICE_SOURCE.to_owned(), ..Default::default() });
+        let options = &CallOptions { job_id: job_id.to_owned(), source, ..Default::default() };
+        let calls = (0..SERVICE_CALL_COUNT).map(async |index| {
+            let (id, input) = (index.to_string(), json!(Vec::from_iter((0..3).map(|hop| format!("{job_id}/{index}/{hop}")))));
+            self.sleep_randomly(Duration::from_millis(300)).await;
+            let call = async |client: Client| client.call_program(options, id.clone(), input.to_string().as_bytes()).await;
+            self.prepare_command(format!("call {job_id} --id {id}")).repeat(call).await?;
+            let change_count = self.read_changes(job_id).await?.iter().filter(|change| change.id == id).count();
+            require!(change_count == 3, UndoIsExact, "the call {id} of {job_id} has {change_count} of its 3 changes");
+            Ok::<_, Violation>(())
+        });
+        try_join_all(calls).await?;
+        self.delete_job(job_id).await
     }
 
     pub(super) fn choose_item<T: Copy>(&self, items: &[T]) -> T {

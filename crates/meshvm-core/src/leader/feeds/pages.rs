@@ -173,6 +173,7 @@ impl<F: Fn(&str) -> bool> PageBuilder<F> {
         let get_source = |write: &StoredWrite<'_>| match write.author {
             _ if write.clock < first_clock => None,
             Author::Program(_) => write.job.filter(|_| !write.is_unchanged()).map(ChangeSource::Job),
+            Author::Revert(..) if write.get_document().is_some_and(<[u8]>::is_empty) => None,
             Author::Undo(job) | Author::Revert(job, _) => Some(ChangeSource::Undo(job)),
             Author::Other | Author::Restore => Some(ChangeSource::Import),
         };

@@ -257,7 +257,7 @@ struct PageBuilder {
     page: UndoPage,
     writes: Memtable,
     /// One for each of `writes`, in key order.
-    authors: Vec<Author>,
+    authors: Vec<(Author, bool)>,
     byte_count: usize,
     /// The lock before whose record the page ends.
     lock: Option<Lock>,
@@ -298,12 +298,13 @@ impl PageBuilder {
                         self.lock = Some(Lock { access, partition, holder });
                         return Ok(ControlFlow::Break(()));
                     }
+                    let author = (Author::Revert(request.jobs[0], cancellation), document.as_deref() != current.as_deref());
                     match document {
                         _ if is_dry_run => {}
                         Some(document) if is_sum => self.writes.put_sum(key.into(), document[..].into()),
                         document => self.writes.write(key, document.as_deref()),
                     }
-                    self.authors.extend((!is_dry_run).then_some(Author::Revert(request.jobs[0], cancellation)));
+                    self.authors.extend((!is_dry_run).then_some(author));
                     self.page.reverted_count += u64::from(is_change);
                 }
                 Decision::Reverted => self.page.reverted_count += 1,

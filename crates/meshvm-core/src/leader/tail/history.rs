@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use meshvm_protocol::{Author, HistoryPosition, JobNumber, ProgramReference, REPLACED_BYTES_MAX};
+use meshvm_protocol::{Author, CLUSTER_VERSION_5, HistoryPosition, JobNumber, ProgramReference, REPLACED_BYTES_MAX};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
@@ -26,8 +26,8 @@ const ITEM_BYTES: usize = 256 << 10;
 #[derive(Clone, Copy)]
 pub(crate) enum Writer<'a> {
     Program(ProgramKey),
-    /// The author of each written record, in key order.
-    Undo(&'a [Author]),
+    /// The author of each written record, in key order, and whether the write changes the record.
+    Undo(&'a [(Author, bool)]),
     Other,
 }
 
@@ -114,6 +114,10 @@ fn has_earlier_changes(has_open_block: bool, reader: &TableReader<'_>) -> Result
     Ok(has_span)
 }
 
+fn omit_document(value: WrittenValue<'_>) -> WrittenValue<'static> {
+    WrittenValue::new(Some(&[]), value.is_sum())
+}
+
 impl Tail {
     /// Makes the history of all commands so far visible to `read`.
     pub(crate) fn seal_history(&mut self) {
@@ -152,13 +156,12 @@ impl Tail {
                 (Author::Program(ProgramReference { restore_count: 0, home, serial }), Some(job))
             }
             Writer::Undo(authors) => {
-                return self.build_untracked_items(
-                    authors.iter().copied().zip(iter_writes()),
-                    true,
-                    clock,
-                    shard,
-                    context,
-                );
+                // A feed omits a revert without a value, which version 4 would report.
+                let omits_values = context.cluster_version >= CLUSTER_VERSION_5;
+                let writes = authors.iter().zip(iter_writes()).map(|(&(author, is_change), (key, value))| {
+                    (author, (key, if is_change || !omits_values { value } else { omit_document(value) }))
+                });
+                return self.build_untracked_items(writes, true, clock, shard, context);
             }
             Writer::Other => {
                 let author = self.find_untracked_author(shard)?;
@@ -181,18 +184,16 @@ impl Tail {
             self.write_buffer.clear();
             while let Some((key, value)) = writes.next_if(|_| self.write_buffer.len() + old_values.len() < ITEM_BYTES) {
                 value.encode(key, &mut self.write_buffer);
-                let stored = (replaced_bytes <= REPLACED_BYTES_MAX).then(|| reader.get_record(key)).transpose()?;
-                let mut old_value = OldValue::TooLarge;
-                if let Some(stored) = &stored {
-                    old_value = OldValue::new(stored.as_deref(), value.get_document());
-                }
+                // Beyond the limit too, because a feed omits the writes that change nothing.
+                let stored = reader.get_record(key)?;
+                let mut old_value = OldValue::new(stored.as_deref(), value.get_document());
                 if let OldValue::Delta { middle, .. } = old_value {
                     replaced_bytes += middle.0.len();
                 }
-                encode_into(
-                    if replaced_bytes > REPLACED_BYTES_MAX { &OldValue::TooLarge } else { &old_value },
-                    &mut old_values,
-                );
+                if replaced_bytes > REPLACED_BYTES_MAX && !matches!(old_value, OldValue::Unchanged) {
+                    old_value = OldValue::TooLarge;
+                }
+                encode_into(&old_value, &mut old_values);
                 position.write_index += 1;
             }
             let mut encoded =
@@ -222,7 +223,7 @@ impl Tail {
         let select_value =
             |(author, (key, value)): (Author, (&'a [u8], WrittenValue<'a>))| match self.feeds.covers_key(key) {
                 true => Some((author, key, value)),
-                false => needs_keys.then(|| (author, key, WrittenValue::new(Some(&[]), value.is_sum()))),
+                false => needs_keys.then(|| (author, key, omit_document(value))),
             };
         let mut writes = writes.filter_map(select_value).peekable();
         while let Some(&(author, ..)) = writes.peek() {
