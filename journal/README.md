@@ -315,6 +315,9 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1328: a file that was replaced during its import gave a mix of two versions](bugs/B1328-replaced-file-with-equal-time.md)
 - [B1329: the URL `a//b` read the object `a/b`](bugs/B1329-double-slash-in-a-key.md)
 - [B133: the dashboard shows 9,000 programs per second at a rate of 100](bugs/B133-dashboard-rate-spike.md)
+- [B1330: An interrupted iterator skips rows](bugs/B1330-interrupted-iterator-skips-rows.md)
+- [B1331: A forked child gets its parent's buffered rows](bugs/B1331-forked-child-reads-buffered-rows.md)
+- [B1332: A feed reports unchanged records after 16 MiB of old values](bugs/B1332-feed-reports-unchanged-records.md)
 - [B1334: `meshvm chaos` exceeds the promises on three nodes, and keeps no evidence of a stall](bugs/B1334-chaos-exceeds-the-promises-and-keeps-no-evidence.md)
 - [B1335: A kill during the creation of a segment leaves an uncertain log](bugs/B1335-kill-during-segment-creation.md)
 - [B134: old figures of the dashboard look current](bugs/B134-dashboard-old-figures.md)
@@ -349,6 +352,10 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B152: `--decimal-separator ,` multiplied a Parquet decimal by 1,000](bugs/B152-parquet-decimal-with-comma.md)
 - [B153: a footer that counted no rows imported none](bugs/B153-parquet-zero-row-footer.md)
 - [B154: enum members, int keys and empty filters selected something else](bugs/B154-python-enum-arguments.md)
+- [B1540: `job changes` omits a part of a committed atomic program](bugs/B1540-changes-omit-a-committed-atomic-program.md)
+- [B1541: An undo gives a feed changes for records that keep their values](bugs/B1541-undo-feeds-unchanged-records.md)
+- [B1542: A call ignores a changed parameters file](bugs/B1542-call-ignores-a-changed-parameters-file.md)
+- [B1543: `meshvm chaos` waits for pins that cannot exist](bugs/B1543-chaos-waits-for-pins-that-cannot-exist.md)
 - [B155: A recovery after a total loss reuses an incarnation](bugs/B155-reused-incarnation.md)
 - [B156: `restore` accepts a damaged `backup.json`](bugs/B156-damaged-backup-manifest.md)
 - [B157: a merge from a DataFrame set other rows' fields to null](bugs/B157-dataframe-merge-erases-fields.md)

@@ -3,6 +3,9 @@
 from . import Bug, Edit, plant, plant_in_replay, plant_in_undo
 
 BUGS = {
+    "changes-precede-decisions": Bug(
+        (Edit("jobs/changes.rs", "if !is_finished {", "if false {", "meshvm-client"),), mode_arguments=("--undo",)
+    ),
     "copy-of-a-cancellation-counts": Bug(
         (Edit("catalog.rs", ".max(earlier_count.saturating_add(1))", " + 1", "meshvm-protocol"),)
     ),

@@ -5,8 +5,8 @@ use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_protocol::{FeedRequest, 
-    Author, HistoryRequest, HistoryResponse, HistoryState, JobNumber, JobRecord, JobRequest, JobResponse,
+use meshvm_protocol::{
+    Author, FeedRequest, HistoryRequest, HistoryResponse, HistoryState, JobNumber, JobRecord, JobRequest, JobResponse,
     ProgramIdBlock, REPLACED_BYTES_MAX, RecordWrite, Response, ShardId, ShardRequest, WriteEffect,
 };
 use tokio::sync::mpsc;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all, try_join3};
 use meshvm_client::{CallOptions, Client, Inputs, RunOptions};
-use meshvm_protocol::{JobSource, Budget, JobDefinition, Placement};
+use meshvm_protocol::{Budget, JobDefinition, JobSource, Placement};
 use meshvm_serializability::undo::{Change, RecordName, UndoJob, UndoOutcome, UndoRound, build_source};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -88,9 +88,11 @@ impl Context {
         let source = Some(JobSource { source: SERVICE_SOURCE.to_owned(), ..Default::default() });
         let options = &CallOptions { job_id: job_id.to_owned(), source, ..Default::default() };
         let calls = (0..SERVICE_CALL_COUNT).map(async |index| {
-            let (id, input) = (index.to_string(), json!(Vec::from_iter((0..3).map(|hop| format!("{job_id}/{index}/{hop}")))));
+            let (id, input) =
+                (index.to_string(), json!(Vec::from_iter((0..3).map(|hop| format!("{job_id}/{index}/{hop}")))));
             self.sleep_randomly(Duration::from_millis(300)).await;
-            let call = async |client: Client| client.call_program(options, id.clone(), input.to_string().as_bytes()).await;
+            let call =
+                async |client: Client| client.call_program(options, id.clone(), input.to_string().as_bytes()).await;
             self.prepare_command(format!("call {job_id} --id {id}")).repeat(call).await?;
             let change_count = self.read_changes(job_id).await?.iter().filter(|change| change.id == id).count();
             require!(change_count == 3, UndoIsExact, "the call {id} of {job_id} has {change_count} of its 3 changes");

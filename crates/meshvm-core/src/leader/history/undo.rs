@@ -298,7 +298,8 @@ impl PageBuilder {
                         self.lock = Some(Lock { access, partition, holder });
                         return Ok(ControlFlow::Break(()));
                     }
-                    let author = (Author::Revert(request.jobs[0], cancellation), document.as_deref() != current.as_deref());
+                    let author =
+                        (Author::Revert(request.jobs[0], cancellation), document.as_deref() != current.as_deref());
                     match document {
                         _ if is_dry_run => {}
                         Some(document) if is_sum => self.writes.put_sum(key.into(), document[..].into()),
