@@ -125,6 +125,26 @@ CASES = {
         expected_warnings=('line 3: "n/a" is not a number',),
         source="a.csv",
     ),
+    "column that is empty in some files": Case(
+        {
+            "a.csv": "partition,key,n,text,none\np,a,,,\n",
+            "b.csv": "partition,key,n,text,none\np,b,1,x,\n",
+            "c.csv": "partition,key,n,text,none\np,c,,,\n",
+        },
+        {key: {"n": n, "text": text, "none": ""} for key, n, text in [("a", None, ""), ("b", 1, "x"), ("c", None, "")]},
+    ),
+    "declared column that no row has": Case(
+        {"a.jsonl": A},
+        ONLY_A,
+        expected_warnings=('the column "m", which no row has',),
+        source="a.jsonl",
+        options={"column_type": "m=str"},
+    ),
+    "declared column that one file has": Case(
+        {"a.jsonl": A, "b.jsonl": '{"partition": "p", "key": "b"}'},
+        {"a": {"n": "1"}, "b": {}},
+        options={"column_type": "n=str"},
+    ),
     "skipped file and different types": Case(
         {"a.csv": HEADER + "p,a,1\n", "b.csv": HEADER + "p,b,x\n", "_c.csv": HEADER},
         {"a": {"n": 1}, "b": {"n": "x"}},

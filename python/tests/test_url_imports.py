@@ -120,6 +120,21 @@ def test_currency_of_an_earlier_split_holds(address, directory):
     assert_same_error(address, directory, "c.csv, line 2", "--column-type=amount=decimal")
 
 
+def test_empty_column_has_the_type_of_the_first_split_with_a_cell(address, directory):
+    for name, amount, label in [("a", "", ""), ("b", "1", "x"), ("c", "", "1"), ("d", "", "")]:
+        rows = [f"1,{name}{index},{amount},{label},{'x' * 1000}" for index in range(700)]
+        (directory / f"{name}.csv").write_text("\n".join(["p,k,amount,label,note", *rows]))
+    _, records = assert_same_records(address, directory)
+    assert [records["1", f"{name}0"]["amount"] for name in "abcd"] == [None, 1, None, None]
+    assert [records["1", f"{name}0"]["label"] for name in "abcd"] == ["", "x", 1, ""]
+    # These cells follow the sample of their file.
+    rows = [f"1,a{index},,,{'x' * 1000}" for index in range(9000)]
+    (directory / "a.csv").write_text("\n".join(["p,k,amount,label,note", *rows, "1,late,7,7,x"]))
+    assert assert_same_records(address, directory)[1]["1", "late"] == {"amount": 7, "label": "7", "note": "x"}
+    (directory / "a.csv").write_text("\n".join(["p,k,amount,label,note", *rows, "1,late,text,,x"]))
+    assert_same_error(address, directory, 'a.csv, line 9002: "text" does not have the type int')
+
+
 def test_parquet_is_divided_into_row_groups(address, directory):
     path, rows = directory / "rows.parquet", [json.loads(line) for line in list_lines()]
     options = {"row_group_size": 1000, "compression": "none", "use_dictionary": False}

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -115,6 +116,31 @@ impl Currency {
     }
 }
 
+/// Whether any row of a file has a column of `--column-type`. A line of flat JSON Lines may lack it.
+pub(super) struct DeclaredColumn {
+    pub(super) name: String,
+    /// 0 before the first row, 1 while no row has the column, and then 2.
+    presence: AtomicU8,
+}
+
+impl DeclaredColumn {
+    pub(super) fn new(name: &str) -> Self {
+        Self { name: name.to_owned(), presence: AtomicU8::new(0) }
+    }
+
+    pub(super) fn record_presence(&self, is_present: bool) {
+        // The threads of a file share the cache line.
+        if self.presence.load(Relaxed) <= u8::from(is_present) {
+            self.presence.fetch_max(1 + u8::from(is_present), Relaxed);
+        }
+    }
+
+    /// Returns `None` for a file without rows.
+    pub(super) fn get_presence(&self) -> Option<bool> {
+        self.presence.load(Relaxed).checked_sub(1).map(|presence| presence > 0)
+    }
+}
+
 /// How the cells of one column become JSON.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CellFormat {
@@ -130,6 +156,11 @@ impl CellFormat {
 
     pub(super) fn declare(column_type: ColumnType, decimal_separator: Option<DecimalSeparator>) -> Self {
         Self { column_type, decimal_separator, notation: Notation::Declared }
+    }
+
+    /// For a type that was inferred from another file.
+    pub(super) fn adopt(column_type: ColumnType, decimal_separator: Option<DecimalSeparator>) -> Self {
+        Self { column_type, decimal_separator, notation: Notation::Plain }
     }
 
     /// Chooses the format of a column from `cells`, its non-empty sampled cells. Returns the index of a cell as the

@@ -24,6 +24,9 @@ const PROVISIONAL_CELL_COUNT_MAX: usize = 1000;
 /// A slow feed is refused once it has delivered this many lines without a header.
 const TITLE_LINE_COUNT_MAX: u64 = 100;
 
+/// Returns the type that other files give the column with a title.
+type TypeLookup<'a> = &'a dyn Fn(&str) -> Option<ColumnType>;
+
 #[derive(Clone)]
 struct Column {
     index: usize,
@@ -33,6 +36,8 @@ struct Column {
     /// `None` until a cell has content.
     format: Option<CellFormat>,
     currency: Currency,
+    /// Whether `format` comes from another file, because the sample has no cell with content.
+    has_foreign_format: bool,
     /// Whether an empty cell was stored as text while `format` was `None`.
     has_stored_text: bool,
     /// The type that the cells of a feed have turned out to need, after some were stored with another.
@@ -110,6 +115,7 @@ impl CsvBlocks {
         options: CsvOptions,
         may_be_blank: bool,
         mut piece: Option<CsvPiece>,
+        find_type: TypeLookup<'_>,
     ) -> Result<Option<Self>> {
         if !options.columns.is_empty() {
             layout
@@ -152,7 +158,7 @@ impl CsvBlocks {
             line_number: 1,
             type_causes: Vec::new(),
         };
-        blocks.first_block = Some(blocks.create_block(lines, outcome)?);
+        blocks.first_block = Some(blocks.create_block(lines, outcome, find_type)?);
         if let Some(mut piece) = piece {
             let Schema { header, options, layout, .. } = &*blocks.schema;
             blocks.parser = RowParser::new(header.delimiter, options.quote_style);
@@ -169,7 +175,14 @@ impl CsvBlocks {
 
     /// Yields the name and type of each column that has a cell in the sample.
     pub(super) fn iter_types(&self) -> impl Iterator<Item = (&str, ColumnType)> {
-        self.schema.payload_columns.iter().filter_map(|column| Some((&*column.name, column.format?.column_type)))
+        let columns = self.schema.payload_columns.iter().filter(|column| !column.has_foreign_format);
+        columns.filter_map(|column| Some((&*column.name, column.format?.column_type)))
+    }
+
+    /// Returns the names of the columns whose type depends on the other files.
+    pub(super) fn list_empty_titles(&self) -> Vec<String> {
+        let is_empty = |column: &&Column| column.has_foreign_format || column.format.is_none() && column.has_stored_text;
+        self.schema.payload_columns.iter().filter(is_empty).map(|column| column.name.clone()).collect()
     }
 
     pub(super) fn list_warnings(&self) -> Vec<String> {
@@ -177,7 +190,7 @@ impl CsvBlocks {
     }
 
     /// `read_outcome` is present if `lines` are the last.
-    fn create_block(&mut self, lines: &[u8], read_outcome: Option<Result<()>>) -> Result<Block> {
+    fn create_block(&mut self, lines: &[u8], read_outcome: Option<Result<()>>, find_type: TypeLookup<'_>) -> Result<Block> {
         let has_ended = matches!(read_outcome, Some(Ok(())));
         let is_last = has_ended && self.piece.as_ref().is_none_or(|piece| piece.is_last);
         let (mut rows, parse_outcome) = self.parser.parse_block(lines, is_last);
@@ -187,7 +200,7 @@ impl CsvBlocks {
         let parse_outcome = self.title_detector.check_block(&mut rows, &self.schema.header).and(parse_outcome);
         let reader = self.reader.take().filter(|_| read_outcome.is_none() && parse_outcome.is_ok());
         if self.byte_count < SAMPLE_BYTES || self.schema.row_lengths.is_none() {
-            self.type_causes = Arc::make_mut(&mut self.schema).infer_formats(&rows)?;
+            self.type_causes = Arc::make_mut(&mut self.schema).infer_formats(&rows, find_type)?;
         }
         self.schema.record_currencies(&rows);
         self.reader = reader;
@@ -215,7 +228,7 @@ impl Iterator for CsvBlocks {
     fn next(&mut self) -> Option<Block> {
         self.first_block.take().or_else(|| {
             let (lines, outcome) = self.reader.as_mut()?.read_block(CHUNK_BYTES);
-            Some(self.create_block(&lines, outcome).unwrap_or_else(|error| Box::new(|_| Err(error))))
+            Some(self.create_block(&lines, outcome, &|_| None).unwrap_or_else(|error| Box::new(|_| Err(error))))
         })
     }
 }
@@ -246,6 +259,7 @@ impl Schema {
                 (declared_types[index], currencies[index]) = (Some(*column_type), currency.clone());
             }
         }
+        layout.declared_columns.iter().for_each(|column| column.record_presence(true));
         let path_members = layout.format_path_members(titles).map_err(refuse)?;
         let layout = layout.bind_path_columns(titles).map_err(refuse)?;
         let mut payload_columns = Vec::new();
@@ -264,6 +278,7 @@ impl Schema {
                     json_prefix,
                     format,
                     currency: currencies[index].clone(),
+                    has_foreign_format: false,
                     has_stored_text: false,
                     required_type: None,
                     sample,
@@ -285,7 +300,7 @@ impl Schema {
 
     /// Adds `block` to the sample, and returns the `type_causes`. Earlier rows are already stored, so a later block
     /// cannot change the type of their cells.
-    fn infer_formats(&mut self, block: &RowBlock) -> Result<Vec<String>> {
+    fn infer_formats(&mut self, block: &RowBlock, find_type: TypeLookup<'_>) -> Result<Vec<String>> {
         let is_first_sample = self.row_lengths.is_none();
         self.row_lengths = self.row_lengths.take().or_else(|| self.header.infer_row_lengths(block, &self.options));
         let Some(lengths) = &self.row_lengths else { return Ok(Vec::new()) };
@@ -310,6 +325,13 @@ impl Schema {
                 && rows.iter().any(is_stored_as_text);
             column.sample = (cells.len() < PROVISIONAL_CELL_COUNT_MAX)
                 .then(|| line_numbers.into_iter().zip(cells.into_iter().map(str::to_owned)).collect());
+            if column.format.is_none()
+                && column.has_stored_text
+                && let Some(column_type) = find_type(&column.name).filter(|&found| found != ColumnType::Str)
+            {
+                column.format = Some(CellFormat::adopt(column_type, self.options.decimal_separator));
+                (column.has_foreign_format, column.sample) = (true, None);
+            }
         }
         self.payload_columns = columns;
         if is_first_sample || self.format_types() != previous_types {

@@ -59,8 +59,11 @@ impl RowLayout {
             .zip(values)
             .map(|(title, value)| Cow::from(if self.is_null(title, value) { NIL } else { value }))
             .collect();
-        for ((name, column_type), currency) in self.column_types.iter().zip(&self.currencies) {
-            if let Some(index) = find_column(&titles, name) {
+        let declarations = self.column_types.iter().zip(&self.currencies).zip(self.declared_columns.iter());
+        for (((name, column_type), currency), column) in declarations {
+            let index = find_column(&titles, name);
+            column.record_presence(index.is_some());
+            if let Some(index) = index {
                 let is_decimal = self.decimal_titles.iter().any(|title| title == titles[index]);
                 let separator = if is_decimal { Some(DecimalSeparator::Point) } else { self.decimal_separator };
                 let literal = Self::find_float_literal(line, titles[index], &values[index], *column_type)?;

@@ -20,6 +20,7 @@ mod local_files;
 mod long_integers;
 mod non_finite;
 mod options;
+mod other_files;
 mod pandas_index;
 mod parquet_cursor;
 mod parquet_footer;
@@ -59,6 +60,7 @@ pub use self::export_manifest::{MANIFEST_NAME, ManifestEntry, is_export_part, ve
 pub use self::local_files::{LocalAccess, LocalTree};
 pub use self::non_finite::write_masked_record;
 pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
+use self::other_files::OtherFiles;
 use self::parquet_reader::open_parquet;
 use self::path_columns::{PathColumn, parse_path_columns};
 pub use self::pieces::{
@@ -111,6 +113,7 @@ pub struct Source {
     may_be_blank: bool,
     path_columns: Vec<PathColumn>,
     columns: Arc<FileColumns>,
+    other_files: OtherFiles,
     piece: Piece,
     first_line_number: u64,
 }
@@ -134,6 +137,7 @@ impl Source {
             may_be_blank: false,
             path_columns: Vec::new(),
             columns: Arc::default(),
+            other_files: OtherFiles::None,
             piece: Piece::Whole,
             first_line_number: 1,
         }
@@ -223,11 +227,12 @@ impl Source {
         layout.path_columns.clone_from(&self.path_columns);
         layout.currencies = self.columns.currencies.get_or_init(|| layout.currencies).clone();
         layout.first_line_number = self.first_line_number;
+        self.columns.declared_columns.get_or_init(|| layout.declared_columns.clone());
         Ok(layout)
     }
 
     fn convert_content(self, options: FileOptions, layout: RowLayout) -> Result<JsonLines> {
-        let Self { name, content, stop_signal, quota_share, has_known_length, may_be_blank, columns, piece, .. } = self;
+        let Self { name, content, stop_signal, quota_share, has_known_length, may_be_blank, columns, other_files, piece, .. } = self;
         let convert_error = |error| convert_read_error(&name, error);
         let refuse = |message| FormatError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
@@ -286,10 +291,13 @@ impl Source {
         }
         reader.fills_next_block = has_known_length;
         let piece = CsvPiece::new(piece, &name, &mut reader, &columns);
-        let Some(mut blocks) = CsvBlocks::open(name.clone(), reader, layout, options.csv, may_be_blank, piece)? else {
+        let find_type = |title: &str| other_files.find_type(title, &options, &layout);
+        let blocks = CsvBlocks::open(name.clone(), reader, layout.clone(), options.csv.clone(), may_be_blank, piece, &find_type)?;
+        let Some(mut blocks) = blocks else {
             return Ok(JsonLines::from_blocks(name, std::iter::empty()));
         };
         columns.types.get_or_init(|| blocks.iter_types().map(|(title, found)| (title.to_owned(), found)).collect());
+        columns.empty_titles.get_or_init(|| blocks.list_empty_titles());
         columns.warnings.get_or_init(|| blocks.list_warnings());
         let type_causes = std::mem::take(&mut blocks.type_causes);
         let mut lines = JsonLines::from_blocks(name, blocks);

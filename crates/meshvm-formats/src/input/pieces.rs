@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::compression::COMPRESSION_SIGNATURES;
 use super::csv_columns::Currency;
 use super::csv_to_json::{CsvBlocks, SAMPLE_BYTES};
+use super::other_files::OtherFiles;
 use super::pandas_index::has_range_level;
 use super::parquet_footer::{find_data_end, read_metadata};
 use super::path_columns::parse_path_columns;
@@ -35,6 +36,10 @@ pub const TAIL_BYTES: u64 = FOOTER_SIZE as u64;
 /// The head of a CSV file has the lines that start within this many bytes, which include the sample of its types.
 pub const CSV_HEAD_BYTES: u64 = SAMPLE_BYTES as u64 + 1024;
 const WARNING_COUNT_MAX: usize = 20;
+/// Each precedes the name of a column in a key of `PieceContext::column_types`.
+const EMPTY_FLAG: &str = "\0empty ";
+const ABSENT_FLAG: &str = "\0absent ";
+const PRESENT_FLAG: &str = "\0present ";
 
 /// Where a file can be divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +70,8 @@ pub struct PieceContext {
     pub line_count: u64,
     /// By the index of a declared type.
     currencies: BTreeMap<usize, String>,
-    /// For each CSV column, its first two types, each with the first file that has it.
+    /// For each CSV column, its first two types, each with the first file that has it. A key without types is a flag, which
+    /// the nodes of cluster version 4 ignore: some file has that CSV column empty, or that declared column absent or present.
     column_types: BTreeMap<String, Vec<(ColumnType, String)>>,
     /// The first `WARNING_COUNT_MAX` about single files.
     file_warnings: Vec<String>,
@@ -83,6 +89,7 @@ impl PieceContext {
             self.currencies.entry(*index).or_insert_with(|| name.clone());
         }
         for (column, types) in &later.column_types {
+            self.column_types.entry(column.clone()).or_default();
             types.iter().for_each(|(column_type, file_name)| self.record_type(column, *column_type, file_name));
         }
         self.add_warnings(&later.file_warnings);
@@ -109,7 +116,50 @@ impl PieceContext {
         for (column, column_type) in columns.types.get().into_iter().flatten() {
             self.record_type(column, *column_type, file_name);
         }
+        columns.empty_titles.get().into_iter().flatten().for_each(|title| self.set_flag(EMPTY_FLAG, title));
         self.add_warnings(columns.warnings.get().map_or(&[], Vec::as_slice));
+    }
+
+    /// All rows of the file must have been read.
+    pub(super) fn record_declared_columns(&mut self, columns: &FileColumns) {
+        for column in columns.declared_columns.get().into_iter().flat_map(|columns| columns.iter()) {
+            if let Some(is_present) = column.get_presence() {
+                self.set_flag(if is_present { PRESENT_FLAG } else { ABSENT_FLAG }, &column.name);
+            }
+        }
+    }
+
+    fn set_flag(&mut self, flag: &str, column: &str) {
+        self.column_types.entry(format!("{flag}{column}")).or_default();
+    }
+
+    fn iter_flagged_columns(&self, flag: &str) -> impl Iterator<Item = &str> {
+        self.column_types.keys().filter_map(move |key| key.strip_prefix(flag))
+    }
+
+    fn iter_types(&self, column: &str) -> impl Iterator<Item = ColumnType> {
+        self.column_types.get(column).into_iter().flatten().map(|(column_type, _)| *column_type)
+    }
+
+    /// Whether pieces that began with `start` and ended with this context may have converted an empty CSV column otherwise
+    /// than with the types of the `whole` input.
+    pub fn needs_types(&self, start: &Self, whole: &Self) -> bool {
+        self.iter_flagged_columns(EMPTY_FLAG).any(|column| {
+            whole.iter_types(column).any(|column_type| column_type != ColumnType::Str)
+                && start.iter_types(column).next() != whole.iter_types(column).next()
+        })
+    }
+
+    /// Takes the inferred types of the `whole` input.
+    pub fn adopt_types(&mut self, whole: &Self) {
+        self.column_types.extend(whole.column_types.clone().into_iter().filter(|(_, types)| !types.is_empty()));
+    }
+
+    /// Yields a warning for each column of `--column-type` that no row has.
+    pub(super) fn iter_absent_columns(&self) -> impl Iterator<Item = String> {
+        let is_absent = |column: &&str| !self.iter_flagged_columns(PRESENT_FLAG).any(|other| other == *column);
+        let columns = self.iter_flagged_columns(ABSENT_FLAG).filter(is_absent);
+        columns.map(|column| format!("--column-type names the column {column:?}, which no row has, so it has converted nothing"))
     }
 
     /// Yields a warning for each column to which files give different types.
@@ -124,7 +174,7 @@ impl PieceContext {
     }
 
     pub fn list_warnings(&self) -> Vec<String> {
-        self.file_warnings.iter().cloned().chain(self.iter_type_differences()).collect()
+        self.file_warnings.iter().cloned().chain(self.iter_type_differences()).chain(self.iter_absent_columns()).collect()
     }
 }
 
@@ -143,6 +193,7 @@ impl PieceReport {
             .currencies
             .extend(currencies.filter_map(|(index, currency)| Some((index, currency.get_name()?.to_owned()))));
         context.record_columns(&self.columns, &self.file_name);
+        context.record_declared_columns(&self.columns);
         let (next_line_number, incomplete_bytes) = self.columns.csv_end.get().copied().unwrap_or((next_line_number, 0));
         context.line_count = next_line_number - 1;
         incomplete_bytes
@@ -162,7 +213,9 @@ impl Source {
     ) -> Result<Self> {
         let create_currency = |index| Currency::from_name(context.currencies.get(&index).cloned());
         let currencies = OnceLock::from(Vec::from_iter((0..options.csv.column_types.len()).map(create_currency)));
+        let first_types = context.column_types.iter().filter_map(|(column, types)| Some((column.clone(), types.first()?.0)));
         Ok(Self {
+            other_files: OtherFiles::Types(first_types.collect()),
             piece,
             first_line_number: context.line_count + 1,
             may_be_blank: is_in_directory,
@@ -196,7 +249,7 @@ pub fn can_divide_csv<const N: usize>(head: Source, options: &FileOptions, shape
     let Ok(layout) = head.create_layout(shape, options) else { return false };
     let Content::File(file, _) = head.content else { return false };
     let reader = TextReader::spawn(head.name.clone(), Box::new(file), None, None, None);
-    let blocks = CsvBlocks::open(head.name, reader, layout, options.csv.clone(), false, None);
+    let blocks = CsvBlocks::open(head.name, reader, layout, options.csv.clone(), false, None, &|_| None);
     blocks.is_ok_and(|blocks| blocks.is_some_and(|blocks| blocks.is_divisible()))
 }
 

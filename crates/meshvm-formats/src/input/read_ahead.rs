@@ -5,7 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use super::csv_columns::Currency;
+use super::csv_columns::{Currency, DeclaredColumn};
+use super::other_files::{LocalFiles, OtherFiles};
 use super::source_list::Member;
 use super::{ColumnType, PieceContext, Source, SourceList};
 use crate::Result;
@@ -22,6 +23,9 @@ pub(super) struct FileColumns {
     pub(super) currencies: OnceLock<Vec<Currency>>,
     /// The title and the type of each CSV column.
     pub(super) types: OnceLock<Vec<(String, ColumnType)>>,
+    /// The titles of the other CSV columns, whose sampled cells are empty.
+    pub(super) empty_titles: OnceLock<Vec<String>>,
+    pub(super) declared_columns: OnceLock<Arc<[DeclaredColumn]>>,
     /// About those types.
     pub(super) warnings: OnceLock<Vec<String>>,
     /// For a piece of a CSV file, the line number and the length of the incomplete row at its end.
@@ -62,6 +66,7 @@ pub struct ReadAhead<T, Start> {
     members: VecDeque<Member>,
     /// Those of the source that was yielded last.
     columns: Arc<FileColumns>,
+    regular_files: Arc<LocalFiles>,
     findings: PieceContext,
     logged_differences: BTreeSet<String>,
 }
@@ -71,7 +76,12 @@ impl SourceList {
     pub fn read_ahead<T, Start: FnMut(Source) -> Conversion<T>>(self, start_conversion: Start) -> ReadAhead<T, Start> {
         let mut findings = PieceContext::default();
         findings.add_warnings(&self.warnings);
+        let paths = self.members.iter().filter_map(|member| match member {
+            Member::RegularFile { path, .. } => Some(path.clone()),
+            Member::Open(_) => None,
+        });
         ReadAhead {
+            regular_files: Arc::new(LocalFiles::new(paths.collect())),
             start_conversion,
             started_files: VecDeque::new(),
             members: self.members,
@@ -85,6 +95,7 @@ impl SourceList {
 impl<T, Start: FnMut(Source) -> Conversion<T>> ReadAhead<T, Start> {
     /// Returns the name and the conversion of the next source. All rows of the previous one must have been read.
     pub async fn next(&mut self) -> Result<Option<(String, T)>> {
+        self.findings.record_declared_columns(&self.columns);
         let currency_count = self.columns.count_known_currencies();
         let lacks_currency =
             |file: &StartedFile<T>| file.source.as_ref().is_ok_and(|source| source.currency_count < currency_count);
@@ -99,7 +110,10 @@ impl<T, Start: FnMut(Source) -> Conversion<T>> ReadAhead<T, Start> {
             None => match self.members.pop_front() {
                 Some(Member::Open(source)) => self.start_source(*source),
                 Some(Member::RegularFile { path, .. }) => self.start_file(&path)?,
-                None => return Ok(None),
+                None => {
+                    self.findings.iter_absent_columns().for_each(|warning| tracing::warn!("{warning}"));
+                    return Ok(None);
+                }
             },
         };
         let output = source.conversion.await?;
@@ -127,7 +141,7 @@ impl<T, Start: FnMut(Source) -> Conversion<T>> ReadAhead<T, Start> {
 
     /// Spark writes a file without a header for a part without rows.
     fn start_file(&mut self, path: &Path) -> Result<StartedSource<T>> {
-        Ok(self.start_source(Source { may_be_blank: true, ..Source::open(path)? }))
+        Ok(self.start_source(Source { may_be_blank: true, other_files: OtherFiles::Local(self.regular_files.clone()), ..Source::open(path)? }))
     }
 
     fn start_source(&mut self, source: Source) -> StartedSource<T> {

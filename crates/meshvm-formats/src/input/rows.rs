@@ -1,10 +1,11 @@
 //! One line of JSON Lines: a record or a program's input.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use meshvm_document::{DocumentError, Item, encode_json_fields, encode_json_scalar_fields, read_item, read_map};
 
-use super::csv_columns::Currency;
+use super::csv_columns::{Currency, DeclaredColumn};
 use super::long_integers::quote_long_integers;
 use super::non_finite::{MASK_FIELD, restore_floats};
 use super::path_columns::PathColumn;
@@ -49,6 +50,8 @@ pub(super) struct RowLayout {
     pub(super) column_types: Vec<(String, ColumnType)>,
     /// One for each of `column_types`.
     pub(super) currencies: Vec<Currency>,
+    /// Likewise.
+    pub(super) declared_columns: Arc<[DeclaredColumn]>,
     pub(super) decimal_separator: Option<DecimalSeparator>,
     /// The titles of the columns whose text this crate has formatted from decimals, always with a point.
     pub(super) decimal_titles: Vec<String>,
@@ -78,6 +81,7 @@ impl RowLayout {
             has_payload_column: false,
             requires_dict_payload: is_explicit && options.keeps_key_columns,
             currencies: options.column_types.iter().map(|_| Currency::default()).collect(),
+            declared_columns: options.column_types.iter().map(|(name, _)| DeclaredColumn::new(name)).collect(),
             null_markers: options.null_markers.clone(),
             column_types: options.column_types.clone(),
             decimal_separator: options.decimal_separator,
@@ -86,6 +90,16 @@ impl RowLayout {
             path_columns: Vec::new(),
             first_line_number: 1,
         })
+    }
+
+    /// Returns the layout for another file, with which it shares no findings.
+    pub(super) fn copy_for_file(&self, path_columns: Vec<PathColumn>) -> Self {
+        Self {
+            currencies: self.currencies.iter().map(Currency::copy_state).collect(),
+            declared_columns: self.declared_columns.iter().map(|column| DeclaredColumn::new(&column.name)).collect(),
+            path_columns,
+            ..self.clone()
+        }
     }
 
     /// Returns, for each of `names`, the indexes in `titles` of its template's columns.

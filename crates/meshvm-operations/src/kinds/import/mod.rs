@@ -141,8 +141,12 @@ pub(super) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
 /// verified starts in `tasks`, or fails with the first invalid row.
 async fn parse_splits(coordinator: &Coordinator, tasks: &mut [ParseSplit]) -> Result<Vec<ParsedSplit>> {
     let mut outputs = coordinator.run_tasks("parse", tasks.to_vec()).await?;
+    let mut first_start = Boundary::default();
     for round in 1.. {
-        let indexes = correct_starts(tasks, &outputs)?;
+        let mut indexes = correct_starts(tasks, &outputs, &first_start)?;
+        if indexes.is_empty() {
+            indexes = share_column_types(tasks, &outputs, &mut first_start);
+        }
         if indexes.is_empty() {
             break;
         }
@@ -153,10 +157,25 @@ async fn parse_splits(coordinator: &Coordinator, tasks: &mut [ParseSplit]) -> Re
     outputs.into_iter().map(|output| output.map_err(Error::permanent)).collect()
 }
 
+/// A CSV column that is empty in one file has the type of the first file with a cell, which may be in any split. Gives the
+/// types of all `outputs` to `first_start` and to the tasks that need them, and returns the indexes of those.
+fn share_column_types(tasks: &mut [ParseSplit], outputs: &[Result<ParsedSplit, String>], first_start: &mut Boundary) -> Vec<usize> {
+    let (mut whole, mut indexes) = (Boundary::default().context, Vec::new());
+    outputs.iter().flatten().for_each(|split| whole.merge_findings(&split.end.context));
+    first_start.context.adopt_types(&whole);
+    for (index, (task, output)) in tasks.iter_mut().zip(outputs).enumerate() {
+        if output.as_ref().is_ok_and(|split| split.end.context.needs_types(&task.start.context, &whole)) {
+            task.start.context.adopt_types(&whole);
+            indexes.push(index);
+        }
+    }
+    indexes
+}
+
 /// Returns the indexes of the tasks whose start it has changed. The first of them then has its true start.
-fn correct_starts(tasks: &mut [ParseSplit], outputs: &[Result<ParsedSplit, String>]) -> Result<Vec<usize>> {
+fn correct_starts(tasks: &mut [ParseSplit], outputs: &[Result<ParsedSplit, String>], first_start: &Boundary) -> Result<Vec<usize>> {
     // The end of the previous split, if that is known.
-    let (mut boundary, mut indexes) = (Some(Boundary::default()), Vec::new());
+    let (mut boundary, mut indexes) = (Some(first_start.clone()), Vec::new());
     for (index, (task, output)) in tasks.iter_mut().zip(outputs).enumerate() {
         let start = boundary.unwrap_or_else(|| task.start.clone());
         let is_valid = match output {
