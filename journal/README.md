@@ -312,6 +312,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1324: a damaged manifest turned off the checks of an export](bugs/B1324-damaged-export-manifest.md)
 - [B1325: the files of a failed export were imported as if they were complete](bugs/B1325-export-without-manifest.md)
 - [B1326: exports of two clusters to one directory both succeeded](bugs/B1326-two-exports-share-a-directory.md)
+- [B1327: a numeric column that was empty in one file was `""` there, and `null` elsewhere](bugs/B1327-column-that-is-empty-in-one-file.md)
 - [B1328: a file that was replaced during its import gave a mix of two versions](bugs/B1328-replaced-file-with-equal-time.md)
 - [B1329: the URL `a//b` read the object `a/b`](bugs/B1329-double-slash-in-a-key.md)
 - [B133: the dashboard shows 9,000 programs per second at a rate of 100](bugs/B133-dashboard-rate-spike.md)
@@ -344,6 +345,11 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1461: a truncated listing without a token was taken for a complete one](bugs/B1461-truncated-listing.md)
 - [B1462: `export --output URL/x.jsonl` wrote Parquet](bugs/B1462-export-ignores-extension.md)
 - [B1463: a symbolic link that was replaced after its check led out of a `file://` location](bugs/B1463-replaced-symbolic-link.md)
+- [B1464: a mistyped `--column-type` was ignored for JSON Lines](bugs/B1464-mistyped-column-type.md)
+- [B1465: the late upload of a node that was killed stayed in its export](bugs/B1465-late-upload-of-a-killed-node.md)
+- [B1466: a corrupt compressed HTTP body or redirected file stored wrong rows before it failed](bugs/B1466-corrupt-compressed-body.md)
+- [B1467: the Arrow stream of another library was read unchecked](bugs/B1467-arrow-stream-of-another-library.md)
+- [B1468: a row ran twice if a digit followed the decimal in its id template](bugs/B1468-digit-after-a-decimal-id.md)
 - [B147: A directory that returns after a recovery stalls the cluster](bugs/B147-directory-returns-after-recovery.md)
 - [B148: a failed export replaced the previous one with a valid part](bugs/B148-failed-export-replaces-file.md)
 - [B149: flat JSON Lines and tables accepted mixed currencies](bugs/B149-flat-rows-mix-currencies.md)

@@ -1,6 +1,7 @@
 """Directories and files, and what every way of importing them must give."""
 
 import json
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 PART_NAMES = [f"part-0123456789abcdef-0-0000{shard}-00000.jsonl" for shard in (1, 2)]
@@ -13,7 +14,7 @@ class Case:
     """A name that ends with a slash is a directory. `source` is relative to the root of `files`."""
 
     files: dict[str, str]
-    expected_values: dict[str, object] = field(default_factory=dict)
+    expected_values: Mapping[str, object] = field(default_factory=dict)
     expected_error: str = ""
     expected_warnings: tuple[str, ...] = ()
     source: str = ""

@@ -110,6 +110,18 @@ def test_row_does_not_run_again_when_another_changes_the_scale_of_its_id(client,
     assert run_amounts("12.500", add_programs=True) == 4
 
 
+@pytest.mark.parametrize("template", ["{amount}{n}", "{amount}7"])
+def test_row_does_not_run_again_when_a_digit_follows_its_decimal(client, tmp_path, program, template):
+    def run_amounts(*amounts):
+        table = pyarrow.table({"amount": list(map(decimal.Decimal, amounts)), "n": [7] * len(amounts)})
+        client.run(program, table, job_id=tmp_path.name, parameters=tmp_path.name, id_template=template).wait()
+        return client.get(tmp_path.name, "total")["count"]
+
+    assert [run_amounts("12.50"), run_amounts("12.50", "1")] == [1, 2]
+    with pytest.raises(MeshvmError, match="other trailing zeros"):
+        run_amounts("12.50", "0.125")
+
+
 def test_row_does_not_run_again_when_its_decimal_id_comes_from_another_library(client, tmp_path, program):
     columns = {"id": [decimal.Decimal("1.5"), decimal.Decimal("2.25")]}
     options = {"job_id": tmp_path.name, "parameters": tmp_path.name}

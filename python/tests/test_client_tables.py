@@ -361,6 +361,19 @@ def test_schema_that_the_c_data_interface_would_alter_is_refused(import_values):
                 import_values(source)
 
 
+def test_stream_of_another_library_is_checked_like_a_table(import_values):
+    class Wrapper:
+        def __init__(self, column):
+            self.table = pyarrow.table(pandas.DataFrame({"key": ["a"], "x": column}))
+
+        def __arrow_c_stream__(self, requested_schema=None):
+            return self.table.__arrow_c_stream__(requested_schema)
+
+    assert import_values(Wrapper([1])) == [{"x": 1}]
+    with pytest.raises(MeshvmError, match='column "x" has the type pandas.period'):
+        import_values(Wrapper(pandas.Series(pandas.period_range("2024-01", periods=1, freq="M"), dtype="category")))
+
+
 def test_numbers_of_a_series_keep_their_types_if_a_row_lacks_their_field(import_values):
     rows = [
         {"key": "a", "kilograms": decimal.Decimal("1.250"), "ratio": numpy.float32(0.5)},

@@ -11,9 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
-from conftest import TIMEOUT_SECONDS, find_executable
+from conftest import TIMEOUT_SECONDS, find_executable, wait_until
 from flat_bucket import FlatBucket
 from import_cases import CASES, NO_FILES, ONLY_A, A, B, Case
+from test_node_faults import kill_process
 from test_s3 import OPENER, RECORDS, Cluster
 
 from meshvm import MeshvmError
@@ -217,6 +218,38 @@ def test_only_one_of_two_clusters_exports_to_a_directory(cluster, bucket, tmp_pa
     assert bucket.read_directory(f"{name}/") == expected_files
     expected_count = sum(record["partition"].startswith("p1") for record in RECORDS)
     assert cluster.client.import_records(f"s3://data/{name}")["record_count"] == expected_count
+
+
+def test_restarted_node_deletes_its_upload_that_arrived_after_the_export_had_failed(bucket, tmp_path):
+    name, held_keys, may_upload = next(NAMES), [], threading.Event()
+
+    def hold_first_upload(request):
+        """Also deny its repetition by another node."""
+        if request.command == "PUT":
+            held_keys.append((request.key, request))
+            if held_keys[0][1] is request and not may_upload.is_set():
+                may_upload.wait(TIMEOUT_SECONDS)
+            elif held_keys[0][0] == request.key:
+                return DENIAL
+        return None
+
+    def list_notes():
+        return list(tmp_path.glob("*/uploads/*"))
+
+    with start_nodes(bucket, tmp_path) as cluster, bucket.intercept_requests(hold_first_upload):
+        cluster.client.export_records(output=f"s3://data/{name}", operation_id=name, detach=True)
+        wait_until(lambda: held_keys)
+        part_name = held_keys[0][0].removeprefix(f"{name}/")
+        search_command = ["grep", "--recursive", "--files-with-matches", part_name, *tmp_path.glob("*/uploads")]
+        note_path = subprocess.run(search_command, capture_output=True, text=True).stdout
+        kill_process(next(node["pid"] for node in cluster.nodes if note_path.startswith(f"{node['data_dir']}/")))
+        with pytest.raises(MeshvmError, match="AccessDenied"):
+            cluster.client.wait_for_operation(name)
+        may_upload.set()
+        wait_until(lambda: part_name in bucket.read_directory(f"{name}/"))
+        cluster.start_nodes()
+        wait_until(lambda: not list_notes())
+        assert bucket.read_directory(f"{name}/") == {}
 
 
 def test_export_to_directory_markers_has_the_format_of_its_extension(cluster, bucket):

@@ -21,11 +21,11 @@ pub use error::{FormatError, Result};
 pub use input::{
     BlockPermit, CSV_HEAD_BYTES, Chunk, ChunkStream, ColumnType, CsvOptions, DecimalSeparator, DirectoryFile,
     DirectoryListing, Division, Field, FileArguments, FileFormat, FileOptions, FileTree, ImportArguments, JsonLines,
-    JsonLinesFile, LocalAccess, LocalTree, MANIFEST_NAME, ManifestEntry, PREFIX_BYTES, Piece, PieceContext,
-    PieceReport, QuoteStyle, ReadAhead, ReadQuota, RecordBatches, RowShape, Source, SourceList, TAIL_BYTES,
-    THREAD_COUNT_MAX, Template, can_divide_csv, check_length, check_named_files, choose_division, has_format_extension,
-    is_export_part, is_marker, list_row_groups, locate_footer, map_spool_file, parse_column_type, verify_checksum,
-    write_masked_record,
+    JsonLinesFile, LocalAccess, LocalTree, MANIFEST_NAME, ManifestEntry, NameDecimals, PREFIX_BYTES, Piece,
+    PieceContext, PieceReport, QuoteStyle, ReadAhead, ReadQuota, RecordBatches, RowShape, Source, SourceList,
+    TAIL_BYTES, THREAD_COUNT_MAX, Template, can_divide_csv, check_length, check_named_files, choose_division,
+    has_format_extension, is_export_part, is_marker, list_row_groups, locate_footer, map_spool_file, parse_column_type,
+    verify_checksum, write_masked_record,
 };
 pub use output::{
     OutputEncoder, OutputFile, OutputFormat, Part, PartEncoder, PartFormat, PartSizes, RecordSchema, SchemaInference,

@@ -27,6 +27,8 @@ impl OperationWorker {
     pub(crate) fn new(options: &NodeOptions, inbox: Inbox) -> Self {
         let disk_meter = DiskMeter::new(options);
         let measure_space = Arc::new(move || disk_meter.measure_space());
+        let note_directory = options.data_directory.join("uploads");
+        let has_notes = !meshvm_operations::list_upload_notes(&note_directory).is_empty();
         let options = WorkerOptions::new(
             options.node,
             options.map.members[&options.node].address.clone(),
@@ -35,7 +37,11 @@ impl OperationWorker {
             Arc::new(EnvironmentStores::read()),
             ScratchDirectory { node: options.node, path: options.data_directory.clone(), measure_space },
         );
-        Self { options, inbox, thread: None }
+        let options = WorkerOptions { upload_note_directory: Some(note_directory), ..options };
+        let mut worker = Self { options, inbox, thread: None };
+        // After a failure, the first event tries again.
+        worker.thread = has_notes.then(|| worker.start_thread().ok()).flatten();
+        worker
     }
 
     /// Must be called on the core's thread.

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -78,6 +79,8 @@ pub struct WorkerOptions {
     /// For temporary files.
     pub scratch_directory: ScratchDirectory,
     pub import_sizes: ImportSizes,
+    /// For the notes of `upload_notes`. It must outlast the process.
+    pub upload_note_directory: Option<PathBuf>,
 }
 
 impl WorkerOptions {
@@ -93,7 +96,16 @@ impl WorkerOptions {
         let client_options = ClientOptions { cut_timeout: CUT_TIMEOUT_MAX, ..client_options };
         let memory_bytes = memory_budget_bytes / MEMORY_DIVISOR;
         let import_sizes = ImportSizes::new(memory_bytes);
-        Self { node, address, client_options, memory_bytes, stores, scratch_directory, import_sizes }
+        Self {
+            node,
+            address,
+            client_options,
+            memory_bytes,
+            stores,
+            scratch_directory,
+            import_sizes,
+            upload_note_directory: None,
+        }
     }
 }
 
@@ -135,6 +147,7 @@ impl WorkerContext {
             memory_bytes: self.options.memory_bytes,
             scratch_directory: self.options.scratch_directory.clone(),
             import_sizes: self.options.import_sizes,
+            upload_note_directory: self.options.upload_note_directory.clone(),
             staging: Staging::default(),
             store,
         }
@@ -150,6 +163,7 @@ pub(crate) struct OperationContext {
     pub memory_bytes: usize,
     pub scratch_directory: ScratchDirectory,
     pub import_sizes: ImportSizes,
+    pub upload_note_directory: Option<PathBuf>,
     /// The tasks of one generation share it, and it ends with them.
     pub staging: Staging,
     store: Result<Store>,

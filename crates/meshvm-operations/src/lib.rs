@@ -10,6 +10,7 @@
 //! | `lease` | The permission to change files, which expires without the metadata shard |
 //! | `store` | The objects below an operation's URL |
 //! | `scratch` | Temporary files, and the rows that an import has staged on this node |
+//! | `upload_notes` | The uploads that were in progress when this node ended |
 //! | `context`, `task` | What coordinators and tasks can use |
 //! | `pinned_shard` | Reads a cut from the record files of a replica |
 //! | `coordinator` | Stored steps, the scheduling of tasks, and cuts |
@@ -32,11 +33,13 @@ mod scratch;
 mod store;
 mod supervisor;
 mod task;
+mod upload_notes;
 mod worker;
 
 pub use meshvm_client::ClientOptions;
 
 pub use self::context::{ImportSizes, WorkerOptions};
 pub use self::store::{EnvironmentStores, StoreProvider};
+pub use self::upload_notes::list_upload_notes;
 pub use self::worker::run_worker;
 pub use meshvm_client::ScratchDirectory;

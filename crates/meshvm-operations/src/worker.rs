@@ -15,8 +15,10 @@ use crate::context::{RETRY_DELAY, WorkerContext, WorkerOptions};
 use crate::coordinator::CoordinatorSession;
 use crate::error::Result;
 use crate::executor::Executor;
+use crate::kinds::remove_late_uploads;
 use crate::local_node::LocalNode;
 use crate::supervisor::supervise_operation;
+use crate::upload_notes::list_upload_notes;
 
 /// Runs until the sender of `events` is dropped. `send_call` must pass its argument to the core as `Input::Call`.
 pub async fn run_worker(
@@ -30,6 +32,9 @@ pub async fn run_worker(
 
 async fn dispatch_events(worker: Rc<WorkerContext>, mut events: mpsc::UnboundedReceiver<WorkerEvent>) {
     let executor = Executor::new(worker.clone());
+    if let Some(directory) = &worker.options.upload_note_directory {
+        spawn_local(remove_late_uploads(worker.clone(), list_upload_notes(directory)));
+    }
     let mut leadership: Option<(Epoch, Rc<Notify>, JoinHandle<()>)> = None;
     while let Some(event) = events.recv().await {
         match event {

@@ -58,10 +58,18 @@ def split_table(table: Any) -> Iterator[Any]:
     else:
         if _is_library_instance(table, "pandas", "DataFrame"):
             table = _prepare_pandas_frame(table)
-        if any(_is_library_instance(table, "pyarrow", name) for name in ("Table", "RecordBatch", "RecordBatchReader")):
+        # Another library may pass on a table of pyarrow.
+        reader_type = getattr(sys.modules.get("pyarrow"), "RecordBatchReader", None)
+        if not _is_pyarrow_table(table) and reader_type and hasattr(reader_type, "from_stream"):
+            table = reader_type.from_stream(table)
+        if _is_pyarrow_table(table):
             for field in table.schema:
                 _check_arrow_field(field)
         yield table
+
+
+def _is_pyarrow_table(table: Any) -> bool:
+    return any(_is_library_instance(table, "pyarrow", name) for name in ("Table", "RecordBatch", "RecordBatchReader"))
 
 
 def _check_field_name(name: str) -> None:

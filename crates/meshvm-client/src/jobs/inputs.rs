@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshvm_formats::{FileOptions, JsonLinesFile, RowShape, SourceList, THREAD_COUNT_MAX, check_length};
+use meshvm_formats::{FileOptions, JsonLinesFile, NameDecimals, RowShape, SourceList, THREAD_COUNT_MAX, check_length};
 use meshvm_protocol::{JobNumber, JobRecord, Launch, RequestError, StorageUrl, SubmissionKey};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::mpsc;
@@ -292,7 +292,11 @@ impl Inputs {
 
     /// Whether ids have decimals whose number of fraction digits may depend on their column.
     pub(crate) fn has_scaled_ids(&self) -> bool {
-        self.iter_files().any(|file| file.has_scaled_names)
+        self.classify_decimals() != NameDecimals::None
+    }
+
+    pub(crate) fn classify_decimals(&self) -> NameDecimals {
+        self.iter_files().map(|file| file.name_decimals).max().unwrap_or(NameDecimals::None)
     }
 
     /// Describes the cells that decided the inferred types of other cells.

@@ -9,7 +9,7 @@ use arrow_array::{Array, OffsetSizeTrait, RecordBatch, RecordBatchReader, new_em
 use arrow_schema::{DataType, FieldRef, Schema};
 
 use super::arrow_values::{ObjectEncoder, TextUse, create_encoder, has_cell_type};
-use super::chunks::{Block, CHUNK_BYTES, JsonLines};
+use super::chunks::{Block, CHUNK_BYTES, JsonLines, NameDecimals};
 use super::csv_columns::DecimalSeparator;
 use super::pandas_index::{append_range_levels, find_redundant_level, list_shadowed_levels};
 use super::quota::QuotaShare;
@@ -91,9 +91,18 @@ pub(super) fn convert_batches(
     layout.decimal_titles = list_titles(&columns, "decimal", DataType::is_decimal);
     layout.float32_titles = list_titles(&columns, "float32", |data_type| *data_type == DataType::Float32);
     check_mixed_decimals(&columns, &layout).map_err(&refuse)?;
-    let has_scaled_names = columns.iter().any(|Column { field, .. }| {
-        layout.is_name_column(field.name()) && (get_value_type(field).is_decimal() || has_cell_type(field, "decimal"))
-    });
+    let classify_column = |Column { field, .. }: &Column| {
+        if !layout.is_name_column(field.name())
+            || !(get_value_type(field).is_decimal() || has_cell_type(field, "decimal"))
+        {
+            NameDecimals::None
+        } else if layout.names.iter().any(|(_, template)| template.may_append_digit(field.name())) {
+            NameDecimals::Undelimited
+        } else {
+            NameDecimals::Delimited
+        }
+    };
+    let name_decimals = columns.iter().map(classify_column).max().unwrap_or(NameDecimals::None);
     let shadowed_levels = list_shadowed_levels(&batches.schema());
     let has_options = layout.is_explicit || layout.converts_values() || !layout.path_columns.is_empty();
     let (name, mut rest) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())));
@@ -126,7 +135,7 @@ pub(super) fn convert_batches(
     });
     let mut lines = JsonLines::from_blocks(file_name, blocks);
     lines.is_table = true;
-    lines.has_scaled_names = has_scaled_names;
+    lines.name_decimals = name_decimals;
     Ok(lines.with_flat_layout((!layout.has_payload_column || has_options).then_some(layout)))
 }
 

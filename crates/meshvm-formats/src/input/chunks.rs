@@ -35,6 +35,15 @@ const READ_AHEAD_PER_THREAD: usize = 2;
 /// lines in the buffer are those that precede it.
 pub(super) type Block = Box<dyn FnOnce(&mut Vec<u8>) -> Result<()> + Send>;
 
+/// Whether a name has a decimal, whose number of fraction digits may depend on the type of its column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NameDecimals {
+    None,
+    Delimited,
+    /// A digit may follow it, so the name does not show where its fraction ends.
+    Undelimited,
+}
+
 /// UTF-8 JSON Lines that can be read more than once, and at any offset.
 #[derive(Clone)]
 pub struct JsonLinesFile {
@@ -43,8 +52,7 @@ pub struct JsonLinesFile {
     pub type_causes: Vec<String>,
     /// Whether the lines are flat, or converted from CSV or Arrow.
     pub is_table: bool,
-    /// Whether a name has a decimal, whose number of fraction digits may depend on the type of its column.
-    pub has_scaled_names: bool,
+    pub name_decimals: NameDecimals,
     flat_layout: Option<Arc<RowLayout>>,
     file: Arc<File>,
     /// The offset in `file` of the first line.
@@ -58,7 +66,7 @@ impl JsonLinesFile {
             name,
             type_causes: Vec::new(),
             is_table: false,
-            has_scaled_names: false,
+            name_decimals: NameDecimals::None,
             flat_layout: None,
             file,
             start: 0,
@@ -76,7 +84,7 @@ impl JsonLinesFile {
             flat_layout: self.flat_layout.clone(),
             type_causes: Vec::new(),
             is_table: false,
-            has_scaled_names: false,
+            name_decimals: NameDecimals::None,
             quota_share: None,
             first_line_number: 1,
             cursor: Cursor::File { file: self.clone(), offset: 0 },
@@ -136,7 +144,7 @@ pub struct JsonLines {
     name: String,
     pub(super) type_causes: Vec<String>,
     pub(super) is_table: bool,
-    pub(super) has_scaled_names: bool,
+    pub(super) name_decimals: NameDecimals,
     /// Present if the fields of each line are columns.
     flat_layout: Option<Arc<RowLayout>>,
     pub(super) quota_share: Option<Arc<QuotaShare>>,
@@ -193,7 +201,7 @@ impl JsonLines {
             name,
             type_causes: Vec::new(),
             is_table: false,
-            has_scaled_names: false,
+            name_decimals: NameDecimals::None,
             flat_layout: None,
             quota_share: None,
             first_line_number: 1,
@@ -208,7 +216,7 @@ impl JsonLines {
     /// Appends a stream to `spool`, or else to an unnamed temporary file of its own. With `spool`, a file is copied too,
     /// so that any number of files need one descriptor.
     pub async fn into_file(self, spool: Option<Arc<File>>) -> Result<JsonLinesFile> {
-        let Self { name, type_causes, is_table, has_scaled_names, flat_layout, cursor, .. } = self;
+        let Self { name, type_causes, is_table, name_decimals, flat_layout, cursor, .. } = self;
         if let (Cursor::File { file, .. }, None) = (&cursor, &spool) {
             return Ok(JsonLinesFile { is_table, flat_layout, ..file.clone() });
         }
@@ -230,7 +238,7 @@ impl JsonLines {
                 }
             }
             let length = spool.stream_position().map_err(convert_error)? - start;
-            Ok(JsonLinesFile { name, type_causes, is_table, has_scaled_names, flat_layout, file: spool, start, length })
+            Ok(JsonLinesFile { name, type_causes, is_table, name_decimals, flat_layout, file: spool, start, length })
         };
         spawn_conversion(|| run_on_parser_stack(copy_lines)).await
     }

@@ -1,4 +1,4 @@
-//! gzip and Zstandard. Their checksums follow the data, so a stream passes corrupt rows on before it fails.
+//! gzip and Zstandard. Their checksums follow the data, so a stream of unknown length passes corrupt rows on before it fails.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek};
@@ -7,8 +7,12 @@ use flate2::bufread::GzDecoder;
 
 use super::Stream;
 use super::quota::ReadQuota;
+use super::text::StopSignal;
 use super::zstandard_upload::{UploadDecoder, WINDOW_LOG_MAX};
 
+/// As much as one line may take in the same directory.
+const SPOOLED_BYTES_MAX: u64 = super::LINE_BYTES_MAX as u64;
+const VERIFIED_BLOCK_BYTES: u64 = 1 << 20;
 const GZIP_BUFFER_BYTES: usize = 32 << 10;
 const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
 /// `pzstd` starts its files with a skippable frame.
@@ -20,12 +24,26 @@ pub(super) fn open_compressed(
     stream: Stream,
     file: Option<File>,
     quota: Option<&ReadQuota>,
+    stop_signal: Option<&StopSignal>,
 ) -> io::Result<Stream> {
     let mut decoder = create_decoder(signature, stream, quota)?;
     let Some(mut file) = file else { return Ok(Box::new(UnverifiedDecoder(decoder))) };
-    io::copy(&mut decoder, &mut io::sink())?;
+    while io::copy(&mut decoder.by_ref().take(VERIFIED_BLOCK_BYTES), &mut io::sink())? > 0 {
+        if stop_signal.is_some_and(|signal| *signal.borrow() || signal.has_changed().is_err()) {
+            return Err(io::Error::other(crate::FormatError::Interrupted));
+        }
+    }
+    drop(decoder);
     file.rewind()?;
     create_decoder(signature, Box::new(file), quota)
+}
+
+/// Copies a `stream` that is known to end into a temporary file, and returns that file too unless the stream is too long.
+pub(super) fn spool_compressed(mut stream: Stream, quota: Option<&ReadQuota>) -> io::Result<(Stream, Option<File>)> {
+    let mut file = quota.map_or_else(tempfile::tempfile, |quota| tempfile::tempfile_in(&quota.spool_directory))?;
+    let is_complete = io::copy(&mut stream.by_ref().take(SPOOLED_BYTES_MAX + 1), &mut file)? <= SPOOLED_BYTES_MAX;
+    file.rewind()?;
+    Ok(if is_complete { (Box::new(file.try_clone()?), Some(file)) } else { (Box::new(file.chain(stream)), None) })
 }
 
 fn create_decoder(signature: &[u8], stream: Stream, quota: Option<&ReadQuota>) -> io::Result<Stream> {

@@ -181,7 +181,8 @@ impl CsvBlocks {
 
     /// Returns the names of the columns whose type depends on the other files.
     pub(super) fn list_empty_titles(&self) -> Vec<String> {
-        let is_empty = |column: &&Column| column.has_foreign_format || column.format.is_none() && column.has_stored_text;
+        let is_empty =
+            |column: &&Column| column.has_foreign_format || column.format.is_none() && column.has_stored_text;
         self.schema.payload_columns.iter().filter(is_empty).map(|column| column.name.clone()).collect()
     }
 
@@ -190,7 +191,12 @@ impl CsvBlocks {
     }
 
     /// `read_outcome` is present if `lines` are the last.
-    fn create_block(&mut self, lines: &[u8], read_outcome: Option<Result<()>>, find_type: TypeLookup<'_>) -> Result<Block> {
+    fn create_block(
+        &mut self,
+        lines: &[u8],
+        read_outcome: Option<Result<()>>,
+        find_type: TypeLookup<'_>,
+    ) -> Result<Block> {
         let has_ended = matches!(read_outcome, Some(Ok(())));
         let is_last = has_ended && self.piece.as_ref().is_none_or(|piece| piece.is_last);
         let (mut rows, parse_outcome) = self.parser.parse_block(lines, is_last);

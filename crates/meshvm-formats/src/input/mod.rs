@@ -49,8 +49,8 @@ pub use self::arguments::{FileArguments, ImportArguments};
 pub use self::arrow_to_json::RecordBatches;
 use self::arrow_to_json::convert_batches;
 use self::chunks::split_text;
-pub use self::chunks::{Chunk, ChunkStream, JsonLines, JsonLinesFile, THREAD_COUNT_MAX};
-use self::compression::{COMPRESSION_SIGNATURES, open_compressed};
+pub use self::chunks::{Chunk, ChunkStream, JsonLines, JsonLinesFile, NameDecimals, THREAD_COUNT_MAX};
+use self::compression::{COMPRESSION_SIGNATURES, open_compressed, spool_compressed};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
 use self::csv_to_json::{CsvBlocks, CsvPiece};
 pub use self::directories::{
@@ -146,7 +146,9 @@ impl Source {
     /// Opens `path`, or standard input if it is `-`.
     pub fn open(path: &Path) -> Result<Self> {
         if path == Path::new("-") {
-            return Ok(Self::from_reader("standard input", io::stdin()));
+            let is_file = rustix::fs::fstat(io::stdin())
+                .is_ok_and(|status| rustix::fs::FileType::from_raw_mode(status.st_mode).is_file());
+            return Ok(Self::from_reader("standard input", io::stdin()).with_known_length(is_file));
         }
         let name = path.display().to_string();
         let file = File::open(path).map_err(|error| convert_read_error(&name, error))?;
@@ -194,7 +196,8 @@ impl Source {
         Self { quota_share: Some(QuotaShare::new(quota)), ..self }
     }
 
-    /// A stream whose sender knows its length is a complete file, so CSV is typed by a whole sample however slowly that arrives.
+    /// A stream whose sender knows its length is a complete file, so CSV is typed by a whole sample however slowly that arrives,
+    /// and a checksum is verified first.
     pub fn with_known_length(self, has_known_length: bool) -> Self {
         Self { has_known_length, ..self }
     }
@@ -232,7 +235,18 @@ impl Source {
     }
 
     fn convert_content(self, options: FileOptions, layout: RowLayout) -> Result<JsonLines> {
-        let Self { name, content, stop_signal, quota_share, has_known_length, may_be_blank, columns, other_files, piece, .. } = self;
+        let Self {
+            name,
+            content,
+            stop_signal,
+            quota_share,
+            has_known_length,
+            may_be_blank,
+            columns,
+            other_files,
+            piece,
+            ..
+        } = self;
         let convert_error = |error| convert_read_error(&name, error);
         let refuse = |message| FormatError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
@@ -255,7 +269,11 @@ impl Source {
         let (mut stream, file): (Stream, _) = match &prefix[..] {
             prefix if COMPRESSION_SIGNATURES.contains(&prefix) => {
                 let quota = quota_share.as_ref().map(|share| &*share.quota);
-                (open_compressed(prefix, stream, file.map(|(file, _)| file), quota).map_err(convert_error)?, None)
+                let (stream, file) = match file {
+                    None if has_known_length => spool_compressed(stream, quota).map_err(convert_error)?,
+                    file => (stream, file.map(|(file, _)| file)),
+                };
+                (open_compressed(prefix, stream, file, quota, stop_signal.as_ref()).map_err(convert_error)?, None)
             }
             prefix => (stream, file.filter(|_| !BYTE_ORDER_MARKS.contains(&prefix))),
         };
@@ -292,7 +310,15 @@ impl Source {
         reader.fills_next_block = has_known_length;
         let piece = CsvPiece::new(piece, &name, &mut reader, &columns);
         let find_type = |title: &str| other_files.find_type(title, &options, &layout);
-        let blocks = CsvBlocks::open(name.clone(), reader, layout.clone(), options.csv.clone(), may_be_blank, piece, &find_type)?;
+        let blocks = CsvBlocks::open(
+            name.clone(),
+            reader,
+            layout.clone(),
+            options.csv.clone(),
+            may_be_blank,
+            piece,
+            &find_type,
+        )?;
         let Some(mut blocks) = blocks else {
             return Ok(JsonLines::from_blocks(name, std::iter::empty()));
         };

@@ -53,7 +53,8 @@ impl LocalFiles {
         while !types.contains_key(title) {
             let paths = self.paths[*sampled_count..].chunks(SAMPLE_THREAD_COUNT).next()?;
             thread::scope(|scope| {
-                let threads = Vec::from_iter(paths.iter().map(|path| scope.spawn(|| sample_types(path, options, layout))));
+                let threads =
+                    Vec::from_iter(paths.iter().map(|path| scope.spawn(|| sample_types(path, options, layout))));
                 for (column, column_type) in threads.into_iter().filter_map(|thread| thread.join().ok()?).flatten() {
                     types.entry(column).or_insert(column_type);
                 }

@@ -159,7 +159,9 @@ impl PieceContext {
     pub(super) fn iter_absent_columns(&self) -> impl Iterator<Item = String> {
         let is_absent = |column: &&str| !self.iter_flagged_columns(PRESENT_FLAG).any(|other| other == *column);
         let columns = self.iter_flagged_columns(ABSENT_FLAG).filter(is_absent);
-        columns.map(|column| format!("--column-type names the column {column:?}, which no row has, so it has converted nothing"))
+        columns.map(|column| {
+            format!("--column-type names the column {column:?}, which no row has, so it has converted nothing")
+        })
     }
 
     /// Yields a warning for each column to which files give different types.
@@ -174,7 +176,12 @@ impl PieceContext {
     }
 
     pub fn list_warnings(&self) -> Vec<String> {
-        self.file_warnings.iter().cloned().chain(self.iter_type_differences()).chain(self.iter_absent_columns()).collect()
+        self.file_warnings
+            .iter()
+            .cloned()
+            .chain(self.iter_type_differences())
+            .chain(self.iter_absent_columns())
+            .collect()
     }
 }
 
@@ -213,7 +220,8 @@ impl Source {
     ) -> Result<Self> {
         let create_currency = |index| Currency::from_name(context.currencies.get(&index).cloned());
         let currencies = OnceLock::from(Vec::from_iter((0..options.csv.column_types.len()).map(create_currency)));
-        let first_types = context.column_types.iter().filter_map(|(column, types)| Some((column.clone(), types.first()?.0)));
+        let first_types =
+            context.column_types.iter().filter_map(|(column, types)| Some((column.clone(), types.first()?.0)));
         Ok(Self {
             other_files: OtherFiles::Types(first_types.collect()),
             piece,

@@ -141,7 +141,11 @@ impl<T, Start: FnMut(Source) -> Conversion<T>> ReadAhead<T, Start> {
 
     /// Spark writes a file without a header for a part without rows.
     fn start_file(&mut self, path: &Path) -> Result<StartedSource<T>> {
-        Ok(self.start_source(Source { may_be_blank: true, other_files: OtherFiles::Local(self.regular_files.clone()), ..Source::open(path)? }))
+        Ok(self.start_source(Source {
+            may_be_blank: true,
+            other_files: OtherFiles::Local(self.regular_files.clone()),
+            ..Source::open(path)?
+        }))
     }
 
     fn start_source(&mut self, source: Source) -> StartedSource<T> {

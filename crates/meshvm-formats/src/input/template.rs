@@ -55,6 +55,16 @@ impl Template {
         self.iter_columns().map(|column| find_column(titles, column).ok_or(column)).collect()
     }
 
+    /// Whether a digit may directly follow the cell of the column `title`.
+    pub(super) fn may_append_digit(&self, title: &str) -> bool {
+        self.placeholders.iter().enumerate().any(|(index, (_, name))| {
+            let next = self.placeholders.get(index + 1);
+            let text = next.map_or(&self.suffix, |(prefix, _)| prefix);
+            find_column(&[title], name).is_some()
+                && text.chars().next().map_or(next.is_some(), |first| first.is_ascii_digit())
+        })
+    }
+
     /// Replaces each placeholder of the column `title` with the text that `append_cell` writes.
     pub(super) fn bind_column(
         &mut self,

@@ -270,6 +270,9 @@ async fn compressed_file_with_a_wrong_checksum_stores_no_row() {
         std::fs::write(&path, &content).unwrap();
         let (records, error) = read_records(Source::open(&path).unwrap(), &Default::default()).await;
         assert!(records.is_empty() && error.as_ref().unwrap().contains("checksum"), "{error:?}");
+        let body = Source::from_reader("the body", std::io::Cursor::new(content.clone())).with_known_length(true);
+        let (records, error) = read_records(body, &Default::default()).await;
+        assert!(records.is_empty() && error.as_ref().unwrap().contains("checksum"), "{error:?}");
         let stream = Source::from_reader("the stream", std::io::Cursor::new(content));
         let error = read_records(stream, &Default::default()).await.1.unwrap();
         assert!(error.contains("rows before this error may be corrupt"), "{error}");

@@ -24,6 +24,7 @@ use crate::coordinator::{Coordinator, StoredCut};
 use crate::error::{Error, Result};
 use crate::pinned_shard::{RecordSink, ShardCut};
 use crate::task::{Task, TaskContext};
+use crate::upload_notes::UploadNote;
 
 const PREPARATION_STEP: &str = "prepare";
 const PART_BYTES_MAX: usize = 16 << 20;
@@ -78,15 +79,21 @@ pub(super) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
     if coordinator.read_step::<PartSizes>(PREPARATION_STEP).await?.is_none() {
         return Ok(());
     }
-    let store = coordinator.get_store()?;
     // After an earlier attempt of this cleanup, another export may have used the directory.
-    if coordinator.operation.is_committed
-        && store.find(MANIFEST_NAME).await?.is_some()
-        && String::from_utf8_lossy(&store.read(MANIFEST_NAME).await?).contains(&get_name_prefix(coordinator))
-    {
-        store.delete(&[MANIFEST_NAME.to_owned()]).await?;
+    if coordinator.operation.is_committed && read_own_manifest(coordinator).await?.is_some() {
+        coordinator.get_store()?.delete(&[MANIFEST_NAME.to_owned()]).await?;
     }
     remove_other_files(coordinator, &[]).await
+}
+
+/// Returns the text of the manifest, if it lists files of this operation.
+pub(super) async fn read_own_manifest(context: &OperationContext) -> Result<Option<String>> {
+    let store = context.get_store()?;
+    if store.find(MANIFEST_NAME).await?.is_none() {
+        return Ok(None);
+    }
+    let text = String::from_utf8_lossy(&store.read(MANIFEST_NAME).await?).into_owned();
+    Ok(text.contains(&get_name_prefix(context)).then_some(text))
 }
 
 async fn prepare_export(coordinator: &Coordinator) -> Result<PartSizes> {
@@ -172,8 +179,18 @@ async fn write_part(
 ) -> Result<ManifestEntry> {
     let name = format!("{}{:05}-{index:05}.{}", layout.name_prefix, shard.0, layout.format.get_extension());
     let (file, part) = run_blocking(move || Ok((ManifestEntry::new(name, &part), part))).await?;
-    context.get_store()?.write_staged(&file.name, part.content.into()).await?;
-    Ok(file)
+    let (store, name) = (context.get_store()?.clone(), file.name.clone());
+    let note =
+        UploadNote { operation_id: context.operation.id.clone(), nonce: context.operation.nonce, name: name.clone() };
+    // An export must also work on a full disk.
+    let note_path = context.upload_note_directory.as_ref().and_then(|directory| note.write(directory).ok());
+    // Like the upload, this goes on if the task is dropped.
+    let upload = tokio::task::spawn_local(async move {
+        let outcome = store.write_staged(&name, part.content.into()).await;
+        _ = note_path.map(std::fs::remove_file);
+        outcome
+    });
+    upload.await.map_err(Error::unavailable)?.map(|()| file)
 }
 
 #[derive(Serialize, Deserialize)]

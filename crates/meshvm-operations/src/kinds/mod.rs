@@ -4,11 +4,13 @@ mod backup;
 mod datasets;
 mod export;
 mod import;
+mod late_uploads;
 mod launch;
 
 use meshvm_protocol::OperationKind;
 use serde::Serialize;
 
+pub(crate) use self::late_uploads::remove_late_uploads;
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
 use crate::task::TaskType;

@@ -45,6 +45,7 @@ impl Context {
             memory_bytes,
             scratch_directory: meshvm_operations::ScratchDirectory::create_unlimited(),
             import_sizes,
+            upload_note_directory: None,
             stores: Arc::new(self.object_store.clone()),
         };
         let (sender, mut calls) = mpsc::unbounded_channel();

@@ -1,6 +1,7 @@
 //! The ids of a table are converted from its cells, so one row can have had another id: in an earlier release, or in a
 //! decimal column of another scale. A run that could repeat such a row is refused without `--add-programs`.
 
+use meshvm_formats::NameDecimals;
 use meshvm_protocol::JobRecord;
 use rustc_hash::FxHashSet;
 
@@ -10,13 +11,18 @@ use crate::{ClientError, Result};
 /// The format version of the first release that converts each cell of a table to an id as this one does.
 const CONVERSION_FORMAT_VERSION: u32 = 4;
 
-/// Returns `id` without the zeros that end its fractions, and without a point that has no digit left.
-fn trim_fractions(id: &str) -> String {
+/// Returns `id` without the zeros that end its fractions, and without a point that has no digit left. If other digits may
+/// follow a fraction, it removes each point with all zeros among the digits after it.
+fn trim_fractions(id: &str, decimals: NameDecimals) -> String {
     let mut parts = id.split('.');
     let mut trimmed = parts.next().unwrap_or_default().to_owned();
     for part in parts {
         let (digits, rest) =
             part.split_at(part.find(|character: char| !character.is_ascii_digit()).unwrap_or(part.len()));
+        if decimals == NameDecimals::Undelimited {
+            trimmed.extend([&digits.replace('0', ""), rest]);
+            continue;
+        }
         let fraction = digits.trim_end_matches('0');
         trimmed.extend([if fraction.is_empty() && !digits.is_empty() { "" } else { "." }, fraction, rest]);
     }
@@ -35,9 +41,10 @@ impl Comparison<'_> {
             return Ok(());
         }
         let (mut new_ids, mut other_ids) = (FxHashSet::from_iter(self.inputs.iter_ids()), FxHashSet::default());
+        let decimals = self.inputs.classify_decimals();
         let mut visit_id = |id: &String| {
             if !new_ids.remove(id) && !is_earlier && !self.inputs.contains(id) {
-                other_ids.insert(trim_fractions(id));
+                other_ids.insert(trim_fractions(id, decimals));
             }
         };
         for is_closed in [false, true] {
@@ -55,7 +62,7 @@ impl Comparison<'_> {
             self.client.list_launches(job.number).await?.keys().for_each(visit_id);
         }
         let is_doubtful =
-            |id: &&String| new_ids.contains(id) && (is_earlier || other_ids.contains(&trim_fractions(id)));
+            |id: &&String| new_ids.contains(id) && (is_earlier || other_ids.contains(&trim_fractions(id, decimals)));
         let Some(id) = self.inputs.iter_ids().find(is_doubtful) else { return Ok(()) };
         let cause = match is_earlier {
             true => "An earlier release created it, which may have read other ids from the same rows",
@@ -74,6 +81,6 @@ fn ids_that_differ_only_in_their_scale_are_equal_when_trimmed() {
     for (id, expected) in
         [("a/12.500", "a/12.5"), ("10.00/1.0x", "10/1x"), ("100", "100"), ("a.b.", "a.b."), ("0.050", "0.05")]
     {
-        assert_eq!(trim_fractions(id), expected);
+        assert_eq!(trim_fractions(id, NameDecimals::Delimited), expected);
     }
 }

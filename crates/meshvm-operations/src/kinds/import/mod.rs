@@ -159,7 +159,11 @@ async fn parse_splits(coordinator: &Coordinator, tasks: &mut [ParseSplit]) -> Re
 
 /// A CSV column that is empty in one file has the type of the first file with a cell, which may be in any split. Gives the
 /// types of all `outputs` to `first_start` and to the tasks that need them, and returns the indexes of those.
-fn share_column_types(tasks: &mut [ParseSplit], outputs: &[Result<ParsedSplit, String>], first_start: &mut Boundary) -> Vec<usize> {
+fn share_column_types(
+    tasks: &mut [ParseSplit],
+    outputs: &[Result<ParsedSplit, String>],
+    first_start: &mut Boundary,
+) -> Vec<usize> {
     let (mut whole, mut indexes) = (Boundary::default().context, Vec::new());
     outputs.iter().flatten().for_each(|split| whole.merge_findings(&split.end.context));
     first_start.context.adopt_types(&whole);
@@ -173,7 +177,11 @@ fn share_column_types(tasks: &mut [ParseSplit], outputs: &[Result<ParsedSplit, S
 }
 
 /// Returns the indexes of the tasks whose start it has changed. The first of them then has its true start.
-fn correct_starts(tasks: &mut [ParseSplit], outputs: &[Result<ParsedSplit, String>], first_start: &Boundary) -> Result<Vec<usize>> {
+fn correct_starts(
+    tasks: &mut [ParseSplit],
+    outputs: &[Result<ParsedSplit, String>],
+    first_start: &Boundary,
+) -> Result<Vec<usize>> {
     // The end of the previous split, if that is known.
     let (mut boundary, mut indexes) = (Some(first_start.clone()), Vec::new());
     for (index, (task, output)) in tasks.iter_mut().zip(outputs).enumerate() {
