@@ -99,6 +99,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Slices that overrun](decisions/slice-overruns.md)
 - [Slow homes and slow relays on 400 machines](decisions/slow-homes.md)
 - [Slow nodes: a comparison instead of thresholds](decisions/slow-nodes.md)
+- [Admitting entries and checkpoints to a full disk](decisions/space-admission.md)
 - [An audit beside a stalled shard](decisions/stalled-witnesses.md)
 - [Storage: the log's write path, and LMDB](decisions/storage.md)
 - [Submissions](decisions/submissions.md)
@@ -321,7 +322,12 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1332: A feed reports unchanged records after 16 MiB of old values](bugs/B1332-feed-reports-unchanged-records.md)
 - [B1334: `meshvm chaos` exceeds the promises on three nodes, and keeps no evidence of a stall](bugs/B1334-chaos-exceeds-the-promises-and-keeps-no-evidence.md)
 - [B1335: A kill during the creation of a segment leaves an uncertain log](bugs/B1335-kill-during-segment-creation.md)
+- [B1336: `job delete` on full disks ends every node, and again at each start](bugs/B1336-job-delete-fills-a-full-disk.md)
+- [B1337: `feed delete` on full disks ends every node, and again at each start](bugs/B1337-feed-delete-fills-a-full-disk.md)
+- [B1338: Deleting a job with queued programs fills a paused disk](bugs/B1338-queued-programs-fill-a-paused-disk.md)
+- [B1339: Deleting wide trees fills a paused disk](bugs/B1339-queued-children-fill-a-paused-disk.md)
 - [B134: old figures of the dashboard look current](bugs/B134-dashboard-old-figures.md)
+- [B1340: Joins ignore the disk pause](bugs/B1340-joins-ignore-the-disk-pause.md)
 - [B135: shared traces, unusual ids and tracebacks after a retry](bugs/B135-dashboard-links.md)
 - [B136: `cluster init` founds a shard that has lost its first commit](bugs/B136-founding-over-a-lost-commit.md)
 - [B137: a job that is repeated after the restore of a 0.1.0 backup writes again](bugs/B137-repeat-after-version-1-restore.md)

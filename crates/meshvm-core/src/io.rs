@@ -101,6 +101,11 @@ pub trait StoreView {
         None
     }
 
+    /// The unit in which a transaction copies the store's file.
+    fn get_page_bytes(&self) -> u64 {
+        4096
+    }
+
     /// Starts a load of these parts of record files, and returns it.
     fn load_file_ranges(&self, ranges: Vec<FileRange>) -> LoadSequence;
 }

@@ -93,6 +93,10 @@ impl StoreView for SnapshotView {
         self.0.prefetch(first_key, prefix, bytes_max, &self.1)
     }
 
+    fn get_page_bytes(&self) -> u64 {
+        self.0.get_page_bytes()
+    }
+
     fn load_file_ranges(&self, ranges: Vec<FileRange>) -> LoadSequence {
         let submit_load = |FileRange { file, range }| {
             let file: Arc<OsFile> = Arc::downcast(file).expect("the record files are in an OsDirectory");

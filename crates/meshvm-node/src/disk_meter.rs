@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meshvm_protocol::{DiskSpace, SpaceUse};
-use meshvm_storage::measure_disk_space;
+use meshvm_storage::{adjust_ballast, measure_disk_space};
 
 use crate::NodeOptions;
 
@@ -36,8 +36,21 @@ impl DiskMeter {
     /// writes to both files.
     pub(crate) fn is_space_claimed(&self) -> bool {
         let pending_bytes = self.pending_bytes.load(Relaxed);
-        pending_bytes > 0
-            && self.measure_space().is_ok_and(|space| !space.has_room(SpaceUse::Reclamation, 2 * pending_bytes))
+        pending_bytes > 0 && !self.has_room_for_two(pending_bytes)
+    }
+
+    /// Whether both files of a compaction can take `byte_count`.
+    pub(crate) fn has_room_for_two(&self, byte_count: u64) -> bool {
+        self.measure_space().ok().is_none_or(|space| space.has_room(SpaceUse::Reclamation, 2 * byte_count))
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.measure_space().is_ok_and(|space| !space.has_room(SpaceUse::NewData, 0))
+    }
+
+    /// The node works without a ballast too.
+    pub(crate) fn adjust_ballast(&self) {
+        adjust_ballast(&self.directory).unwrap_or_else(|error| tracing::warn!("cannot adjust the ballast: {error}"));
     }
 
     pub(crate) fn measure_space(&self) -> io::Result<DiskSpace> {

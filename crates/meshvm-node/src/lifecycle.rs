@@ -1,4 +1,4 @@
-//! Starts a node, restarts it empty if its data is damaged, and stops it.
+//! Starts a node, restarts it if its disk is full or its data is damaged, and stops it.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
@@ -19,6 +19,7 @@ use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, oneshot};
 
+use crate::disk_meter::DiskMeter;
 use crate::driver::Driver;
 use crate::inbox::{Event, Inbox};
 use crate::io_runtime::IoRuntime;
@@ -26,6 +27,7 @@ use crate::{NodeOptions, StopSignals, listener};
 
 /// Keeps a service manager from restarting a replaced node until it meets a silence of its replacement.
 const SUPERSEDED_FILE: &str = "superseded";
+const FULL_DISK_RESTART_DELAY: Duration = Duration::from_secs(1);
 const LISTEN_BACKLOG: u32 = 4096;
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -168,7 +170,17 @@ fn run_until_stopped(options: &NodeOptions, stop_source: &StopSource) -> Result<
         return Err(NodeError::SupersededEarlier(marker_path));
     }
     let serve = || {
-        let result = serve(options, &directory, address, stop_source);
+        let mut result = serve(options, &directory, address, stop_source);
+        // Another program can take the space of a write that the node has admitted.
+        while let (Err(NodeError::DiskFull(error)), StopSource::Signals(stop_signals)) = (&result, stop_source)
+            && DiskMeter::new(options).is_full()
+            && stop_signals.begin_restart()
+        {
+            tracing::error!("restarting, because the disk is full: {error}");
+            DiskMeter::new(options).adjust_ballast();
+            thread::sleep(FULL_DISK_RESTART_DELAY);
+            result = serve(options, &directory, address, stop_source);
+        }
         if result.as_ref().is_err_and(NodeError::prevents_restart) {
             replace_file(&options.data_directory, SUPERSEDED_FILE, "")?;
         }

@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use meshvm_core::{Checkpoint, FatalError, RecordFiles, RecordWriter};
-use meshvm_protocol::{ClusterResponse, RequestError, Response, SpaceUse};
+use meshvm_protocol::{ClusterResponse, RequestError, Response};
 use meshvm_storage::{CompactionProgress, StoreSize};
 
 use crate::clients::Responder;
@@ -33,6 +33,8 @@ const RECLAIMED_BYTES_MIN: u64 = 32 << 20;
 const COMPACTION_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
 /// How often a full disk gets a merge of all deltas, and a compaction if that frees `FULL_DISK_RECLAIMED_BYTES_MIN`.
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(10);
+/// How soon after a commit a full disk gets the store's free pages back. The core has the new snapshot by then.
+const PAGE_RELEASE_DELAY: Duration = Duration::from_millis(100);
 const FULL_DISK_RECLAIMED_BYTES_MIN: u64 = 1 << 20;
 const CLOSE_INTERVAL: Duration = Duration::from_millis(100);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -71,6 +73,7 @@ impl StoreThread {
             maintenance,
             disk_meter,
             next_reclamation: now,
+            next_page_release: Some(now),
             log,
             inbox,
             metrics,
@@ -121,6 +124,8 @@ struct Worker {
     maintenance: RecordMaintenance,
     disk_meter: DiskMeter,
     next_reclamation: Instant,
+    /// `None` if the last commit has no free page that takes space.
+    next_page_release: Option<Instant>,
     log: BackgroundLogReader,
     inbox: Inbox,
     metrics: Arc<Metrics>,
@@ -151,6 +156,7 @@ impl Worker {
             }
             self.maintenance.remove_files_if_due(&self.files.records)?;
             pause = if self.disk_meter.is_space_claimed() { RELEASE_POLL_INTERVAL } else { self.run_maintenance()? };
+            pause = pause.min(self.release_pages_if_due()?);
             if self.files.keys.close_replaced_files() {
                 pause = pause.min(CLOSE_INTERVAL);
             }
@@ -180,6 +186,21 @@ impl Worker {
         Ok(deadline.min(self.next_step).min(self.next_reclamation).saturating_duration_since(Instant::now()))
     }
 
+    /// On a full disk, returns the store's free pages to the file system. Returns the pause until the next attempt.
+    fn release_pages_if_due(&mut self) -> io::Result<Duration> {
+        let start = Instant::now();
+        if self.next_page_release.is_some_and(|time| time <= start) {
+            self.next_page_release = if !self.disk_meter.is_full() {
+                Some(start + RECLAMATION_INTERVAL)
+            } else if self.files.keys.release_free_pages()? {
+                None
+            } else {
+                Some(start + PAGE_RELEASE_DELAY)
+            };
+        }
+        Ok(self.next_page_release.map_or(Duration::MAX, |time| time.saturating_duration_since(start)))
+    }
+
     /// On a full disk, frees the space of deleted records and jobs without waiting until that pays for the work.
     fn reclaim_space_if_due(&mut self) -> io::Result<()> {
         let now = Instant::now();
@@ -187,7 +208,8 @@ impl Worker {
             return Ok(());
         }
         self.next_reclamation = now + RECLAMATION_INTERVAL;
-        if self.disk_meter.measure_space().ok().is_none_or(|space| space.has_room(SpaceUse::NewData, 0)) {
+        self.disk_meter.adjust_ballast();
+        if !self.disk_meter.is_full() {
             return Ok(());
         }
         if !self.files.records.has_unfinished_full_merge() {
@@ -227,6 +249,10 @@ impl Worker {
 
     fn write_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<(), FatalError> {
         self.flags.is_writing.store(true, Ordering::Relaxed);
+        // The checkpoint was admitted for one file, and a compaction repeats its writes in another.
+        if self.files.keys.is_compacting() && !self.disk_meter.has_room_for_two(checkpoint.get_bytes_max()) {
+            self.files.keys.abandon_compaction();
+        }
         let (start, old_files) = (Instant::now(), self.files.records.get_current_files());
         let entry_bytes = self.files.commit(|records, sink| {
             checkpoint.write_to(&self.log, records, &mut |write| {
@@ -256,6 +282,8 @@ impl Worker {
         let store = self.files.take_snapshot()?;
         self.metrics.record_store_size(self.files.keys.store().measure_size(), &store.1);
         self.maintenance.schedule_removal();
+        let release_time = Instant::now() + PAGE_RELEASE_DELAY;
+        self.next_page_release = Some(self.next_page_release.map_or(release_time, |time| time.min(release_time)));
         self.inbox.push(create_event(store));
         Ok(())
     }

@@ -6,6 +6,8 @@ use crate::NodeId;
 
 const RESERVE_BYTES_MIN: u64 = 64 << 20;
 const RESERVE_BYTES_MAX: u64 = 2 << 30;
+/// A few megabytes must suffice to free a disk of any size.
+const DELETION_THRESHOLD_BYTES_MAX: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpace {
@@ -13,20 +15,24 @@ pub struct DiskSpace {
     pub reserve_bytes: u64,
 }
 
-/// What takes disk space. Each value is the free space that it must leave, in eighths of the reserve.
+/// What takes disk space. Each value is the free space that it must leave, in 64ths of the reserve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SpaceUse {
     /// A replica that has not started to move. The margin keeps a rebuild from making its node refuse new data.
-    NewReplica = 12,
+    NewReplica = 96,
     /// Imports, restores, launches and temporary files.
-    NewData = 8,
-    Snapshot = 6,
-    /// The stops of running programs, undos, and the launches of programs that only delete.
-    Programs = 4,
+    NewData = 64,
+    Snapshot = 48,
+    /// The stops and joins of running programs, undos, and the launches of programs that only delete.
+    Programs = 32,
     /// Merges and compactions, which free more than they take.
-    Reclamation = 2,
-    /// The entries that a follower appends.
-    Replication = 1,
+    Reclamation = 16,
+    /// The results of cancelled programs.
+    Cancellation = 10,
+    /// The entries of a follower that is catching up.
+    Replication = 8,
+    /// Deletions, and the entries that confirm reads. It leaves at most `DELETION_THRESHOLD_BYTES_MAX`.
+    Deletion = 1,
 }
 
 impl DiskSpace {
@@ -38,7 +44,8 @@ impl DiskSpace {
 
     /// The free bytes that `usage` must leave.
     pub fn get_threshold(self, usage: SpaceUse) -> u64 {
-        self.reserve_bytes / 8 * usage as u64
+        let byte_count = self.reserve_bytes / 64 * usage as u64;
+        if usage == SpaceUse::Deletion { byte_count.min(DELETION_THRESHOLD_BYTES_MAX) } else { byte_count }
     }
 
     pub fn has_room(self, usage: SpaceUse, byte_count: u64) -> bool {

@@ -54,10 +54,46 @@ BUGS = {
         "shard.0 < u32::MAX",
     ),
     "full-disk-pauses-a-cancelled-job": plant_for_test(
-        PAUSE_TEST, "leader/custody/inbox.rs", "|| flags.is_cancelled(job)"
+        PAUSE_TEST, "state/mod.rs", "(false, true) => SpaceUse::Cancellation", "(false, true) => SpaceUse::Programs"
     ),
     "follower-appends-to-a-full-disk": plant_for_test(
-        CATCH_UP_TEST, "raft/group.rs", "|| !context.has_disk_room(", "|| false && !context.has_disk_room("
+        CATCH_UP_TEST, "raft/group.rs", "|| context.admit_entries(", "|| false && context.admit_entries("
+    ),
+    "leader-appends-to-a-full-disk": plant_for_test(
+        "leader_without_space_resigns_and_the_others_serve",
+        "leader/tail/mod.rs",
+        "match context.admit_entries(byte_count as u64, || true) {",
+        "match EntryAdmission::Admitted {",
+    ),
+    "checkpoint-ignores-copied-pages": plant_for_test(
+        "job_and_feed_with_scattered_history_are_deleted_on_full_disks",
+        "store/checkpoint_size.rs",
+        "const PAGE_COUNT_PER_WRITE: u64 = 3;",
+        "const PAGE_COUNT_PER_WRITE: u64 = 0;",
+    ),
+    "partial-checkpoint-stores-keys-that-a-replay-reads": plant_for_test(
+        "restart_after_a_partial_checkpoint_loses_and_revives_no_key",
+        "store/checkpoint_size.rs",
+        "!self.is_new && keys::may_be_stored_early(self.key)",
+        "!self.is_new && !keys::is_record(self.key)",
+    ),
+    "partial-checkpoint-stores-new-keys": plant_for_test(
+        "restart_after_a_partial_checkpoint_loses_and_revives_no_key",
+        "store/checkpoint_size.rs",
+        "!self.is_new && keys::may_be_stored_early(self.key)",
+        "keys::may_be_stored_early(self.key)",
+    ),
+    "queued-programs-get-stops-on-a-full-disk": plant_for_test(
+        "queued_programs_are_deleted_in_less_space_than_their_stops_would_take",
+        "leader/jobs/launcher.rs",
+        "if may_cancel_ranges(",
+        "if false && may_cancel_ranges(",
+    ),
+    "joins-ignore-a-full-disk": plant_for_test(
+        "joins_wait_for_disk_space_unless_their_job_is_cancelled",
+        "leader/children/joins.rs",
+        "context.has_shard_room(",
+        "true || context.has_shard_room(",
     ),
     "disk-estimate-omits-the-entries-of-a-step": plant_for_test(
         "follower_counts_the_entries_that_arrive_in_one_step", SPACE, "+ 2 * self.memory.unlogged_bytes"

@@ -149,10 +149,16 @@ impl Disk {
         Ok(self.view_store())
     }
 
-    /// Returns what the driver of a disk with `capacity_bytes` passes to its core.
-    pub(crate) fn measure_space(&self, capacity_bytes: u64, reserve_bytes: u64) -> Input {
+    /// Returns what the driver of a disk with `capacity_bytes` passes to its core, after `check_space` has seen it.
+    pub(crate) fn measure_space(
+        &self,
+        capacity_bytes: u64,
+        reserve_bytes: u64,
+        check_space: impl FnOnce(&DiskImage, DiskSpace),
+    ) -> Input {
         let image = &self.0.borrow().image;
         let space = DiskSpace { free_bytes: capacity_bytes.saturating_sub(image.measure_bytes()), reserve_bytes };
+        check_space(image, space);
         Input::DiskMeasured { space, other_key_bytes: image.store.measure_entries() }
     }
 

@@ -18,6 +18,7 @@ mod move_faults;
 mod network;
 mod object_store;
 mod operation_monitor;
+mod pause_monitor;
 mod read_monitor;
 mod replacements;
 mod request_kinds;

@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use crate::Scenario;
 use crate::clients::NewWorker;
 use crate::disk::{Disk, DiskImage, LogDamage};
+use crate::pause_monitor::PauseMonitor;
 use crate::scheduler::{Event, ProcessEvent, Scheduler};
 use crate::upgrades::{Installation, NEXT_VERSION};
 
@@ -85,6 +86,7 @@ struct Process {
     inputs: Vec<Input>,
     wake_time: Duration,
     next_disk_measurement: Duration,
+    pause_monitor: PauseMonitor,
     is_syncing: bool,
     sync_duration: Duration,
     sync_position: u64,
@@ -257,6 +259,7 @@ impl Machine {
             inputs: Vec::new(),
             wake_time: Duration::MAX,
             next_disk_measurement: Duration::ZERO,
+            pause_monitor: PauseMonitor::default(),
             is_syncing: false,
             sync_duration: Duration::ZERO,
             sync_position,
@@ -465,7 +468,10 @@ impl Machine {
             process.next_disk_measurement = scheduler.now + DISK_MEASUREMENT_INTERVAL;
             let capacity_bytes =
                 if scheduler.now < self.disk_capacity.1 { self.disk_capacity.0 } else { DEFAULT_DISK_BYTES };
-            process.node.handle(now, self.disk.measure_space(capacity_bytes, reserve_bytes))?;
+            let measurement = self.disk.measure_space(capacity_bytes, reserve_bytes, |image, space| {
+                process.pause_monitor.check_growth(self.id, image, space, process.checkpoint.is_some())
+            });
+            process.node.handle(now, measurement)?;
         }
         for input in process.inputs.drain(..) {
             let version = if let Input::Message { message, .. } = &input { message.cluster_version } else { 0 };

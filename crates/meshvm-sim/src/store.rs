@@ -17,6 +17,8 @@ use crate::disk::Disk;
 use crate::read_monitor::MonitoredDirectory;
 
 const KEY_BYTES_MAX: usize = 1600;
+/// The simulated disks are about a hundred times smaller than the smallest real ones.
+const PAGE_BYTES: u64 = 512;
 const TABLE_PREFIX_BYTES: usize = 5;
 /// A crash interrupts the writes of record files after at most 2 to this power operations.
 const CRASH_OPERATION_EXPONENT_MAX: u32 = 7;
@@ -26,18 +28,33 @@ type StoreEntries = BTreeMap<Bytes, Bytes>;
 #[derive(Default)]
 pub(crate) struct StoreImage {
     entries: Rc<StoreEntries>,
+    /// The size of their keys and values.
+    entry_bytes: u64,
     pub(crate) directory: MemoryDirectory,
 }
 
 impl StoreImage {
     pub(crate) fn measure_entries(&self) -> u64 {
-        self.entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+        self.entry_bytes
     }
+}
+
+/// The size of the pages of `old_entries` that `new_entries` change. The real store copies those, unless it only empties them.
+#[cfg(test)]
+fn measure_copied_pages(old_entries: &StoreEntries, new_entries: &StoreEntries) -> u64 {
+    let (mut pages, mut offset) = (BTreeMap::<u64, (bool, bool)>::new(), 0);
+    for (key, value) in old_entries {
+        let (is_changed, is_kept) = pages.entry(offset / PAGE_BYTES).or_default();
+        let new_value = new_entries.get(key);
+        (*is_changed, *is_kept) = (*is_changed || new_value != Some(value), *is_kept || new_value.is_some());
+        offset += (key.len() + value.len()) as u64;
+    }
+    PAGE_BYTES * pages.values().filter(|&&page| page == (true, true)).count() as u64
 }
 
 impl Clone for StoreImage {
     fn clone(&self) -> Self {
-        Self { entries: self.entries.clone(), directory: self.directory.copy() }
+        Self { entries: self.entries.clone(), entry_bytes: self.entry_bytes, directory: self.directory.copy() }
     }
 }
 
@@ -78,6 +95,17 @@ impl Disk {
         self.commit(|writer, sink| checkpoint.write_to(self, writer, sink))?;
         self.0.borrow_mut().make_synced_log_durable();
         Ok(())
+    }
+
+    /// Like `write_checkpoint`. Returns the most bytes that the disk has held meanwhile.
+    #[cfg(test)]
+    pub(crate) fn write_measured_checkpoint(&self, checkpoint: &Checkpoint) -> Result<u64, FatalError> {
+        let old_store = self.view_entries();
+        let old_bytes = self.0.borrow().image.store.measure_entries();
+        self.write_checkpoint(checkpoint)?;
+        let image = &self.0.borrow().image;
+        let freed_bytes = old_bytes.saturating_sub(image.store.measure_entries());
+        Ok(image.measure_bytes() + freed_bytes + measure_copied_pages(&old_store.entries, &image.store.entries))
     }
 
     /// Removes the unused files and merges about `work_bytes`. Returns whether that has changed the store.
@@ -131,7 +159,11 @@ impl Disk {
                 }
                 StoreWrite::Delete { key } => drop(entries.remove(key)),
                 StoreWrite::DeletePrefix { prefix } => entries.retain(|key, _| !key.starts_with(prefix)),
-                StoreWrite::Commit => self.0.borrow_mut().image.store.entries = Rc::new(std::mem::take(&mut entries)),
+                StoreWrite::Commit => {
+                    let store = &mut self.0.borrow_mut().image.store;
+                    store.entry_bytes = entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
+                    store.entries = Rc::new(std::mem::take(&mut entries));
+                }
             }
             Ok(())
         };
@@ -147,6 +179,10 @@ struct Store {
 impl StoreView for Store {
     fn prefetch(&self, first_key: &[u8], _: &[u8], _: usize) -> Option<LoadSequence> {
         self.disk.0.borrow_mut().prefetch_range(first_key)
+    }
+
+    fn get_page_bytes(&self) -> u64 {
+        PAGE_BYTES
     }
 
     fn load_file_ranges(&self, ranges: Vec<FileRange>) -> LoadSequence {

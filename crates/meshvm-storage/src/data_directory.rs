@@ -10,6 +10,7 @@ use serde_json::Value;
 use walkdir::WalkDir;
 
 use crate::Store;
+use crate::ballast::release_ballast;
 use crate::files::{
     IoContext, build_write_options, create_directory, is_corruption, remove_file_if_present, replace_file,
     report_corruption, restrict_to_owner, sync_directory,
@@ -85,6 +86,7 @@ impl DataDirectory {
     pub fn open(path: &Path, metadata: NodeMetadata) -> Result<Self, DataDirectoryError> {
         create_directory(path)?;
         let directory = Self { path: path.to_owned(), metadata, lock: acquire_lock(path)? };
+        release_ballast(path)?;
         match directory.check_metadata().and_then(|()| Ok(directory.check_store_exists()?)) {
             Err(DataDirectoryError::Io(error)) if is_corruption(&error) => directory.quarantine(&error.to_string())?,
             result => result?,

@@ -2,6 +2,7 @@
 //!
 //! The crate stores opaque bytes. Every error names its file, and [`is_corruption`] tells whether it proves damage.
 
+mod ballast;
 mod data_directory;
 mod files;
 mod free_space;
@@ -12,6 +13,7 @@ mod page_loader;
 mod provenance;
 mod store;
 
+pub use ballast::adjust_ballast;
 pub use data_directory::{
     DataDirectory, DataDirectoryError, NodeMetadata, encode_metadata, has_quarantined_data, is_locked,
     raise_format_version, read_format_version, read_metadata,

@@ -305,3 +305,51 @@ fn inserts_and_deletions_do_not_rewrite_the_next_value() {
     drop(store);
     assert_matches(&Store::open(directory.path()).unwrap().take_snapshot().unwrap(), &model);
 }
+
+fn measure_allocated_bytes(directory: &std::path::Path) -> u64 {
+    512 * std::os::unix::fs::MetadataExt::blocks(&directory.join("data.mdb").metadata().unwrap())
+}
+
+#[test]
+fn free_pages_are_released_once_no_snapshot_reads_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = StoreWriter::new(Store::open(directory.path()).unwrap());
+    let write_values = |writer: &StoreWriter, prefix: u8| {
+        let mut batch = writer.begin_batch().unwrap();
+        (0..100).for_each(|index| batch.put(&[prefix, index], &[index; 50_000]).unwrap());
+        batch.commit().unwrap();
+    };
+    let count_entries = |snapshot: &StoreSnapshot| snapshot.scan(&[]).unwrap().map(Result::unwrap).count();
+    [1, 2].into_iter().for_each(|prefix| write_values(&writer, prefix));
+    let (old_snapshot, old_bytes) =
+        (writer.store().take_snapshot().unwrap(), measure_allocated_bytes(directory.path()));
+    let mut batch = writer.begin_batch().unwrap();
+    batch.delete_prefix(&[1]).unwrap();
+    batch.commit().unwrap();
+    assert!(!writer.release_free_pages().unwrap());
+    assert_eq!(count_entries(&old_snapshot), 200);
+    drop(old_snapshot);
+    assert!(writer.release_free_pages().unwrap());
+    assert!(measure_allocated_bytes(directory.path()) < old_bytes * 6 / 10);
+
+    (3..6).for_each(|prefix| write_values(&writer, prefix));
+    drop(writer);
+    assert_eq!(count_entries(&Store::open(directory.path()).unwrap().take_snapshot().unwrap()), 400);
+}
+
+#[test]
+fn start_frees_the_pages_of_a_failed_transaction() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path()).unwrap();
+    let mut transaction = store.begin_transaction().unwrap();
+    transaction.put(b"key", b"value").unwrap();
+    transaction.commit().unwrap();
+    let mut transaction = store.begin_transaction().unwrap();
+    (0..30).for_each(|index| transaction.put(&[1, index], &vec![index; 1 << 20]).unwrap());
+    drop(transaction);
+    drop(store);
+    assert!(measure_allocated_bytes(directory.path()) > 8 << 20);
+    let store = Store::open(directory.path()).unwrap();
+    assert!(measure_allocated_bytes(directory.path()) < 1 << 20);
+    assert_eq!(store.take_snapshot().unwrap().get(b"key").unwrap(), Some(&b"value"[..]));
+}

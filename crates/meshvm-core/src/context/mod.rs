@@ -10,6 +10,7 @@ use std::time::Duration;
 use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, ShardId};
 use twox_hash::XxHash3_64;
 
+pub(crate) use self::disk_space::EntryAdmission;
 use self::disk_space::SpaceTracker;
 use self::outgoing::Outgoing;
 use crate::config::{Config, Identity};

@@ -264,13 +264,8 @@ impl Leader {
         self.cut_requests.resume_reads(&mut self.tail, shard, context)?;
         self.reads.resume_reads(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         let has_more_joins = self.joins.join_parents(&mut self.tail, shard, context)?;
-        Ok(self.launcher.start_programs(
-            self.tail.get_job_flags(),
-            services,
-            shard,
-            &mut self.custody.inbox,
-            context,
-        )? || has_more_joins)
+        Ok(self.launcher.start_programs(&mut self.tail, services, shard, &mut self.custody.inbox, context)?
+            || has_more_joins)
     }
 
     pub(crate) fn borrow_runner<'a>(&'a mut self, services: &'a mut LeaderServices) -> StopRunner<'a> {
@@ -344,6 +339,8 @@ impl Leader {
                 | Completion::ChildResult(..) => context.counters.fenced_stops += 1,
                 Completion::Nothing
                 | Completion::Send(..)
+                | Completion::CancelLaunches(_)
+                | Completion::CancelChildren(_)
                 | Completion::Wound(_)
                 | Completion::NotCommitted(..)
                 | Completion::Release(_) => {}
@@ -413,6 +410,15 @@ impl Leader {
                 (Completion::ChildResult(inbound, parent), Applied::Other) => {
                     self.joins.enqueue_if_joinable(parent, shard);
                     self.custody.acknowledge_inbound(inbound, context);
+                }
+                (Completion::CancelLaunches(count), Applied::Other) => {
+                    self.launcher.is_cancelling = false;
+                    context.counters.results_committed += count;
+                    context.counters.programs_cancelled += count;
+                }
+                (Completion::CancelChildren(parent), Applied::Other) => {
+                    self.launcher.is_cancelling = false;
+                    self.joins.enqueue_if_joinable(parent, shard);
                 }
                 (Completion::NotCommitted(query, reply_to), Applied::Other) => {
                     context.send_to_leader(reply_to, CustodyMessage::NotCommitted(query))

@@ -1,9 +1,10 @@
 //! Checkpoints: they move the memtables into the store, atomically with each shard's ledger and applied entry, so
 //! that the log before them can be deleted.
 //!
-//! Records go to new files, which are durable before the checkpoint's one transaction lists them.
+//! Records go to new files, which are durable before the checkpoint's one transaction lists them. If the disk has no room
+//! for the pages of that transaction, *partial* checkpoints first store the scattered keys (see `checkpoint_plan`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, Response, ShardId, SpaceUse};
 use serde::{Deserialize, Serialize};
 
+use super::checkpoint_plan::{CheckpointPlan, PartialTables, plan_checkpoint};
 use crate::codec::encode;
 use crate::context::Context;
 use crate::error::FatalError;
@@ -26,8 +28,7 @@ use crate::wire::{Mark, ProcessId, Timeline, WatermarkTable};
 
 /// Followed by the index of a part.
 pub(crate) const MANIFEST_PREFIX: &[u8] = b"manifest";
-/// Followed by a table id. Only format versions up to 3 wrote these. The value is the `EntryId` as of which an incomplete
-/// checkpoint has stored some records.
+/// Followed by a table id. The value is the `EntryId` as of which a partial checkpoint has stored some writes.
 const PARTIAL_PREFIX: &[u8] = b"partial";
 /// Fits in one page. A value of megabytes needs a run of free pages, and without one the store's file grows.
 const MANIFEST_PART_BYTES: usize = 4000;
@@ -38,6 +39,8 @@ const NEW_ENTRY_COUNT_MAX: usize = 200_000;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Replaces `IDLE_TIMEOUT` while the disk is full, so that deletions free their space soon.
 const FULL_DISK_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Measuring a checkpoint takes linear time, so one that does not fit is measured again only after this.
+const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const IDLE_GROWTH_BYTES_MAX: u64 = 64 << 10;
 /// Growth at the start of that time does not count. It is the end of a burst, and may be just below the limit.
 const BURST_END_DURATION: Duration = Duration::from_secs(2);
@@ -97,10 +100,27 @@ pub(crate) fn encode_partial_key(table: TableId) -> Key {
 pub struct Checkpoint {
     dropped_tables: Vec<TableId>,
     tables: Vec<Arc<FrozenTable>>,
-    manifest: Manifest,
+    extent: Extent,
+    bytes_max: u64,
+}
+
+enum Extent {
+    Complete(Box<Manifest>),
+    /// The applied entry of each table, which a start must replay.
+    Partial(BTreeMap<TableId, EntryId>),
 }
 
 impl Checkpoint {
+    /// The disk space that it was admitted with.
+    pub fn get_bytes_max(&self) -> u64 {
+        self.bytes_max
+    }
+
+    /// Whether the store keeps its manifest, and gets only some of the writes that follow it.
+    pub fn is_partial(&self) -> bool {
+        matches!(self.extent, Extent::Partial(_))
+    }
+
     /// Whether the core has released the memtables, so that dropping this frees them on the caller's thread.
     pub fn is_released(&self) -> bool {
         self.tables.iter().all(|table| Arc::strong_count(table) == 1)
@@ -129,10 +149,19 @@ impl Checkpoint {
     }
 
     fn write_other_keys(&self, log: &dyn LogReader, sink: &mut StoreSink<'_>) -> Result<(), FatalError> {
-        sink(StoreWrite::DeletePrefix { prefix: PARTIAL_PREFIX })?;
-        sink(StoreWrite::DeletePrefix { prefix: MANIFEST_PREFIX })?;
-        for (index, value) in (0u32..).zip(encode(&self.manifest).chunks(MANIFEST_PART_BYTES)) {
-            sink(StoreWrite::Put { key: &keys::extend(MANIFEST_PREFIX, &index.to_be_bytes()), value })?;
+        match &self.extent {
+            Extent::Complete(manifest) => {
+                sink(StoreWrite::DeletePrefix { prefix: PARTIAL_PREFIX })?;
+                sink(StoreWrite::DeletePrefix { prefix: MANIFEST_PREFIX })?;
+                for (index, value) in (0u32..).zip(encode(manifest).chunks(MANIFEST_PART_BYTES)) {
+                    sink(StoreWrite::Put { key: &keys::extend(MANIFEST_PREFIX, &index.to_be_bytes()), value })?;
+                }
+            }
+            Extent::Partial(entries) => {
+                for (&table, entry) in entries {
+                    sink(StoreWrite::Put { key: &encode_partial_key(table), value: &encode(entry) })?;
+                }
+            }
         }
         for table in &self.dropped_tables {
             sink(StoreWrite::DeletePrefix { prefix: &table.build_store_key(&[]) })?;
@@ -183,18 +212,24 @@ pub(crate) struct Checkpointer {
     /// Clients that wait for the checkpoint in progress, and for the next one.
     current_requests: Vec<RequestId>,
     next_requests: Vec<RequestId>,
-    /// One of `next_requests` needs a checkpoint however small the memtables are.
+    /// The next checkpoint leaves nothing in the log, and is taken however small the memtables are.
     is_forced: bool,
     /// The applied index of each table in the latest checkpoint that has begun, and in the latest that is written.
     frozen_indexes: BTreeMap<TableId, u64>,
     stored_indexes: BTreeMap<TableId, u64>,
     /// `request_entry` needs another checkpoint.
     is_entry_requested: bool,
+    /// The tables of the replicas in the latest manifest. A start may give the id of any other to another shard.
+    manifest_tables: BTreeSet<TableId>,
+    /// Present while a checkpoint is due and has not begun: when to plan it next.
+    next_attempt: Option<Timestamp>,
+    /// The checkpoint in progress is partial.
+    is_partial: bool,
     last_growth: (LogPosition, Timestamp),
 }
 
 impl Checkpointer {
-    pub(crate) fn new(log_position: LogPosition, now: Timestamp) -> Self {
+    pub(crate) fn new(log_position: LogPosition, manifest_tables: BTreeSet<TableId>, now: Timestamp) -> Self {
         Self {
             phase: Phase::Idle,
             log_position,
@@ -207,6 +242,9 @@ impl Checkpointer {
             frozen_indexes: BTreeMap::new(),
             stored_indexes: BTreeMap::new(),
             is_entry_requested: false,
+            manifest_tables,
+            next_attempt: None,
+            is_partial: false,
             last_growth: (log_position, now),
         }
     }
@@ -235,7 +273,7 @@ impl Checkpointer {
         context: &mut Context,
     ) -> Option<Checkpoint> {
         context.disk.tables.expire_spare_files(raft_services.is_downloading(), context.now);
-        context.memory.memtable_bytes = measure_memtables(replicas);
+        measure_memtables(replicas, context);
         context.space.unstored_position.get_or_insert_with(|| {
             let positions = replicas.values().filter_map(|replica| replica.shard.table.first_log_position());
             positions.fold(self.log_position, u64::min)
@@ -305,28 +343,65 @@ impl Checkpointer {
             || context.memory.memtable_bytes >= context.memory.memtable_limit
             || count_entries(replicas) >= self.retained_entry_count + NEW_ENTRY_COUNT_MAX
             || replicas.values().any(|replica| replica.durability == Durability::NeedsCheckpoint);
-        if !is_due {
+        if is_due {
+            self.next_attempt.get_or_insert(context.now);
+        }
+        if self.next_attempt.is_none_or(|time| context.now < time) {
             return;
         }
+        self.is_forced |= is_idle;
+        let CheckpointPlan { partial_tables, complete_bytes, is_blocked } =
+            plan_checkpoint(replicas, &self.manifest_tables, context);
+        context.space.is_checkpoint_blocked = is_blocked;
+        match (partial_tables, complete_bytes) {
+            (Some(PartialTables { tables, entries, bytes_max }), _) => {
+                context.freeze_unstored_bytes(bytes_max, None);
+                let checkpoint =
+                    Checkpoint { dropped_tables: Vec::new(), tables, extent: Extent::Partial(entries), bytes_max };
+                self.await_sync(checkpoint, replicas, context);
+            }
+            (None, _) if is_blocked => self.next_attempt = Some(context.now + BLOCKED_RETRY_INTERVAL),
+            (None, bytes_max) => self.begin_complete(bytes_max, lacks_space, replicas, raft_services, context),
+        }
+    }
+
+    /// Without `bytes_max`, the disk has room for many times the checkpoint.
+    fn begin_complete(
+        &mut self,
+        bytes_max: Option<u64>,
+        lacks_space: bool,
+        replicas: &mut BTreeMap<ShardId, Replica>,
+        raft_services: &RaftServices,
+        context: &mut Context,
+    ) {
+        let (end, log_bytes_max) = (context.disk.log.end(), context.get_checkpoint_log_bytes());
         // Values that are smaller than their keys in the memtables cost more to keep in the log than to store.
         let has_small_values = context.memory.memtable_bytes >= context.memory.memtable_limit
             && end - self.log_position < context.memory.memtable_limit as u64 / 2;
-        let keep_position = if mem::take(&mut self.is_forced) || is_idle || has_small_values || lacks_space {
+        let keep_position = if mem::take(&mut self.is_forced) || has_small_values || lacks_space {
             end
         } else {
             end.saturating_sub(log_bytes_max)
         };
-        let checkpoint = freeze(replicas, keep_position, raft_services, context);
-        let saved_replicas = checkpoint.manifest.replicas.values();
-        self.frozen_indexes = saved_replicas.map(|saved| (saved.table, saved.applied.index)).collect();
-        let kept_values = checkpoint.manifest.replicas.values().flat_map(|saved| &saved.logged_values);
+        let (tables, manifest) = freeze(replicas, keep_position, raft_services, context);
+        self.frozen_indexes = manifest.replicas.values().map(|saved| (saved.table, saved.applied.index)).collect();
+        self.manifest_tables = self.frozen_indexes.keys().copied().collect();
+        let kept_values = manifest.replicas.values().flat_map(|saved| &saved.logged_values);
         let kept_positions = kept_values.map(|(_, value)| value.slice.position);
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
-        context.freeze_unstored_bytes(self.referenced_position);
-        context.memory.memtable_bytes = measure_memtables(replicas);
+        let kept_bytes = context.disk.log.end() - self.referenced_position;
+        let bytes_max = bytes_max.unwrap_or_else(|| context.measure_unstored_bytes().saturating_sub(kept_bytes));
+        context.freeze_unstored_bytes(bytes_max, Some(self.referenced_position));
         self.current_requests.append(&mut self.next_requests);
         self.log_end_max = context.disk.log.end().saturating_add(context.config.checkpoint_log_bytes.saturating_mul(2));
-        context.memory.checkpoint_start = Some(context.now);
+        self.next_attempt = None;
+        let (dropped_tables, extent) = (mem::take(&mut context.disk.tables.dropped), Extent::Complete(manifest.into()));
+        self.await_sync(Checkpoint { dropped_tables, tables, extent, bytes_max }, replicas, context);
+    }
+
+    fn await_sync(&mut self, checkpoint: Checkpoint, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
+        measure_memtables(replicas, context);
+        (self.is_partial, context.memory.checkpoint_start) = (checkpoint.is_partial(), Some(context.now));
         self.phase = Phase::AwaitingSync(Box::new(checkpoint), context.disk.log.end());
     }
 
@@ -342,6 +417,11 @@ impl Checkpointer {
         (context.memory.checkpoint_wait_start, context.memory.checkpoint_start) = (None, None);
         context.counters.checkpoints_written += 1;
         context.space.finish_checkpoint();
+        replicas.values_mut().flat_map(Replica::iter_tables).for_each(|table| table.finish_checkpoint(&store));
+        context.disk.tables.store = store;
+        if self.is_partial {
+            return;
+        }
         self.stored_indexes = self.frozen_indexes.clone();
         let retained_bytes = context.config.retained_log_bytes.min(context.get_checkpoint_space_limit());
         let retained_position = self.log_position.saturating_sub(retained_bytes);
@@ -350,7 +430,6 @@ impl Checkpointer {
             retained_position.min(self.log_position.saturating_sub(context.get_checkpoint_log_bytes()));
         let mut needed_position = self.referenced_position;
         for replica in replicas.values_mut() {
-            replica.iter_tables().for_each(|table| table.finish_checkpoint(&store));
             if replica.durability == Durability::InCheckpoint {
                 replica.durability = Durability::Durable;
                 let record = LogRecord::Snapshot { shard: replica.shard.id, applied: replica.shard.applied };
@@ -374,7 +453,6 @@ impl Checkpointer {
             needed_position = positions.into_iter().flatten().fold(needed_position, u64::min);
         }
         self.retained_entry_count = count_entries(replicas);
-        context.disk.tables.store = store;
         context.disk.log.0.borrow_mut().discard_before(needed_position);
     }
 }
@@ -385,8 +463,13 @@ pub(crate) fn replace_store(store: StoreState, replicas: &mut BTreeMap<ShardId, 
     context.disk.tables.store = store;
 }
 
-fn measure_memtables(replicas: &mut BTreeMap<ShardId, Replica>) -> usize {
-    replicas.values_mut().flat_map(Replica::iter_tables).map(|table| table.active_bytes()).sum()
+fn measure_memtables(replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
+    let (mut byte_count, mut put_count) = (0, 0);
+    for table in replicas.values_mut().flat_map(Replica::iter_tables) {
+        (byte_count, put_count) = (byte_count + table.active_bytes(), put_count + table.scattered_put_count);
+    }
+    context.memory.memtable_bytes = byte_count;
+    context.space.split_page_bytes = put_count * context.disk.tables.store.view.get_page_bytes();
 }
 
 fn has_many_tombstones(replicas: &BTreeMap<ShardId, Replica>) -> bool {
@@ -403,7 +486,7 @@ fn freeze(
     keep_position: LogPosition,
     raft_services: &RaftServices,
     context: &mut Context,
-) -> Checkpoint {
+) -> (Vec<Arc<FrozenTable>>, Manifest) {
     let mut manifest = Manifest {
         format_version: context.cluster_version,
         log_position: context.disk.log.end(),
@@ -443,5 +526,5 @@ fn freeze(
         let (table, applied, mark) = (shard.table.id, shard.applied, replica.group.get_mark());
         manifest.replicas.insert(id, SavedReplica { table, applied, vote, mark, ledger, logged_values });
     }
-    Checkpoint { dropped_tables: mem::take(&mut context.disk.tables.dropped), tables, manifest }
+    (tables, manifest)
 }

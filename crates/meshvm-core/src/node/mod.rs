@@ -2,6 +2,7 @@
 
 mod admission;
 mod checkpoint;
+mod checkpoint_plan;
 mod driver_interface;
 mod forwarding;
 mod founding;

@@ -1,7 +1,7 @@
 //! Opens a node from its last checkpoint and the log records after it.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use crate::membership::{adopt_version, reconcile_replicas};
 use crate::raft::{Group, LogRecord, PinRecord, RaftLog, RaftServices, Vote, WatermarkTracker};
 use crate::replica::Replica;
 use crate::state::{EntryId, Shard};
-use crate::store::{Disk, Memtable, SharedLog, StoreState, Table, Tables};
+use crate::store::{Disk, Memtable, SharedLog, StoreState, Table, TableId, Tables};
 use crate::wire::{Mark, ProcessId, Timeline, WatermarkTable};
 
 struct ReplayedReplica {
@@ -36,13 +36,12 @@ impl ReplayedReplica {
         Self { entries: RaftLog::new(shard.applied), shard, vote, mark, pin: None }
     }
 
-    /// Applies the entries of which an incomplete checkpoint of format version 3 may have stored some writes. They
-    /// were committed.
+    /// Applies the entries of which a partial checkpoint may have stored some writes. They were committed.
     fn apply_stored_entries(&mut self, store: &dyn StoreView) -> Result<(), FatalError> {
         let Some(stored) = store.get(&encode_partial_key(self.shard.table.id))? else { return Ok(()) };
         let id: EntryId = decode(stored)?;
         if self.entries.applied_index() < id.index && self.entries.get_id(id.index) != Some(id) {
-            let message = format!("the store has records of shard {} as of {id:?}, which the log lacks", self.shard.id);
+            let message = format!("the store has writes of shard {} as of {id:?}, which the log lacks", self.shard.id);
             return Err(FatalError::Damaged(message));
         }
         while self.entries.applied_index() < id.index {
@@ -58,6 +57,7 @@ pub struct Startup {
     config: Config,
     tables: Tables,
     replay_position: LogPosition,
+    manifest_tables: BTreeSet<TableId>,
     replicas: BTreeMap<ShardId, ReplayedReplica>,
     processes: BTreeMap<NodeId, ProcessId>,
     recovery_history: RecoveryHistory,
@@ -98,6 +98,7 @@ impl Startup {
             config,
             tables,
             replay_position: manifest.log_position,
+            manifest_tables: replicas.values().map(|replica| replica.shard.table.id).collect(),
             replicas,
             processes: manifest.processes,
             recovery_history: manifest.recovery_history,
@@ -257,7 +258,12 @@ impl Startup {
         });
         let mut replicas = replicas.collect();
         reconcile_replicas(&mut replicas, &mut raft_services, &mut context);
-        Ok(Node::new(replicas, Checkpointer::new(self.replay_position, now), raft_services, context))
+        Ok(Node::new(
+            replicas,
+            Checkpointer::new(self.replay_position, self.manifest_tables, now),
+            raft_services,
+            context,
+        ))
     }
 }
 
@@ -284,7 +290,6 @@ mod tests {
     use super::*;
     use crate::codec::encode;
     use crate::io::StoreCursor;
-    use crate::store::TableId;
 
     /// Has only the marker of an incomplete checkpoint of table 7.
     struct PartialStore(Vec<u8>);

@@ -7,7 +7,7 @@ use meshvm_protocol::{Epoch, NodeId};
 use raft::{INVALID_ID, StateRole};
 
 use super::{Group, RaftServices};
-use crate::context::Context;
+use crate::context::{Context, EntryAdmission};
 use crate::io::Timestamp;
 use crate::state::EntryId;
 use crate::wire::{RaftKind, RaftMessage, STALL_TIMEOUT};
@@ -153,6 +153,7 @@ impl Group {
             && has_complete_log
             && !self.has_apply_backlog
             && !context.is_disk_stalled()
+            && context.admit_entries(0, || true) != EntryAdmission::Refused
     }
 
     pub(super) fn may_vote_for(&self, request: &RaftMessage, raft_services: &RaftServices, context: &Context) -> bool {

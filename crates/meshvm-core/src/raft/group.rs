@@ -19,7 +19,7 @@ use super::raft_log::RaftStorage;
 use super::rejoin::Rejoin;
 use super::salvage::Barriers;
 use super::{LogRecord, RaftLog, RaftServices, Vote};
-use crate::context::Context;
+use crate::context::{Context, EntryAdmission};
 use crate::error::Result;
 use crate::io::{LogPosition, Timestamp};
 use crate::state::{ControlEntry, EntryId};
@@ -291,7 +291,8 @@ impl Group {
                 if backlog > context.memory.log_backlog_limit
                     || context.memory.must_await_checkpoint()
                     || self.has_apply_backlog
-                    || !context.has_disk_room(meshvm_protocol::SpaceUse::Replication, 2 * message.entry_bytes() as u64)
+                    || context.admit_entries(message.entry_bytes() as u64, || is_essential(&message))
+                        != EntryAdmission::Admitted
                 {
                     return;
                 }
@@ -613,6 +614,10 @@ impl Group {
         self.saved_vote
     }
 
+    pub(crate) fn find_lowest_match(&self) -> u64 {
+        self.iter_peers().map(|node| self.get_match_index(node)).min().unwrap_or(u64::MAX)
+    }
+
     /// The lowest match index of the live followers that can still catch up from the log.
     pub(crate) fn find_slowest_match(&self, raft_services: &RaftServices, now: Timestamp) -> Option<u64> {
         let followers =
@@ -631,6 +636,12 @@ impl Group {
             self.entries_mut().relocate_entry(index, position);
         }
     }
+}
+
+/// Whether the last free space of a disk may be spent on `append`. A backlog of data would leave none for a deletion.
+fn is_essential(append: &RaftMessage) -> bool {
+    append.position.index + append.entries.len() as u64 >= append.committed_index
+        || append.entries.iter().all(|(_, data)| crate::state::adds_data(data).is_ok_and(|adds_data| !adds_data))
 }
 
 fn create_raw_node(

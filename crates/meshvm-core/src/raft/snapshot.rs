@@ -86,7 +86,10 @@ impl Upload {
         let has_log_grown = |(time, position), bytes_max| {
             context.now - time >= SILENCE_TIMEOUT && context.disk.log.end() - position > bytes_max
         };
+        // The snapshot keeps every page and file that a deletion frees on this node.
+        let is_stalled = self.disk_wait.is_some_and(|(time, _)| context.now - time >= SILENCE_TIMEOUT);
         context.now - self.last_message >= SILENCE_TIMEOUT
+            || (is_stalled && self.snapshot.is_some() && context.find_full_disk().is_some())
             || self.disk_wait.is_some_and(|start| has_log_grown(start, growth_max))
             || has_log_grown(self.start, growth_max.saturating_add(self.received_bytes * LOG_BYTES_PER_RECEIVED_BYTE))
     }

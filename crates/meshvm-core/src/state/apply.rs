@@ -1,5 +1,7 @@
 //! The effect of each command on a shard.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use meshvm_protocol::{JobNumber, ProgramIdBlock, ProgramReference, Status};
 use meshvm_sorted_files::SortedFile;
@@ -87,6 +89,7 @@ impl Shard {
             Command::Stop(stop) => return self.apply_stop(stop, block),
             Command::Fork(fork) => return self.apply_fork(fork),
             Command::ChildResult { inbound, child, writes } => return self.apply_child_result(inbound, child, writes),
+            Command::CancelQueued { job, serials, outcome } => return self.cancel_queued(job, serials, outcome),
             Command::Decide { decision, .. } if decision.program.serial >= self.ledger.next_serial => {
                 self.report_lost_launch(decision.program)
             }
@@ -94,7 +97,7 @@ impl Shard {
                 if !self.consume_outcome(inbound, program) {
                     return Ok(Applied::Fenced);
                 }
-                self.store_result(program, status, block.resolve_payload(outcome)?)?;
+                self.store_result(program, status, block.resolve_payload(outcome)?, true)?;
             }
             Command::Decide { inbound, decision, result, writes } => {
                 if !self.consume_outcome(inbound, decision.program) {
@@ -189,6 +192,25 @@ impl Shard {
         is_queued
     }
 
+    fn cancel_queued(&mut self, job: JobNumber, serials: Range<u64>, Slice(outcome): Slice<'_>) -> Result<Applied> {
+        if self.cancel_queued_children(job, &serials) {
+            return Ok(Applied::Other);
+        }
+        let home_job = self.ledger.jobs.get_mut(&job);
+        let Some(home_job) = home_job.filter(|home_job| home_job.queued_serials.gaps(&serials).next().is_none()) else {
+            return Ok(Applied::Fenced);
+        };
+        home_job.queued_serials.remove(serials.clone());
+        home_job.progress.queued_count -= serials.end - serials.start;
+        // Nothing retries a closed job, so its results take less space than its launches.
+        let may_retain_input = !self.ledger.job_flags.is_closed(job);
+        for serial in serials {
+            let program = ProgramKey { job, home: self.id, serial };
+            self.store_result(program, Status::Cancelled, outcome.into(), may_retain_input)?;
+        }
+        Ok(Applied::Other)
+    }
+
     fn consume_outcome(&mut self, inbound: TransferId, program: ProgramKey) -> bool {
         self.ledger.consume(inbound) && !self.ledger.finished_serials.contains(&program.serial)
     }
@@ -201,7 +223,7 @@ impl Shard {
     ) -> Result<Applied> {
         let (program, transfer) = (decision.program, decision.to_transfer());
         if let Some((status, outcome)) = result {
-            self.store_result(program, status, block.resolve_payload(outcome)?)?;
+            self.store_result(program, status, block.resolve_payload(outcome)?, true)?;
         } else {
             let home_job = self.ledger.jobs.entry(program.job).or_default();
             home_job.queued_serials.insert(program.serial..program.serial + 1);
@@ -218,7 +240,13 @@ impl Shard {
         self.ledger.has_regressed = true;
     }
 
-    fn store_result(&mut self, program: ProgramKey, status: Status, outcome: Value) -> Result<()> {
+    fn store_result(
+        &mut self,
+        program: ProgramKey,
+        status: Status,
+        outcome: Value,
+        may_retain_input: bool,
+    ) -> Result<()> {
         let ProgramKey { job, serial, .. } = program;
         let program_id = self.table.read().get_inline(&keys::encode_program_id(serial))?;
         let launch = program_id.map(keys::decode_program_id_value).transpose()?;
@@ -228,11 +256,15 @@ impl Shard {
             return Ok(());
         };
         let result_key = allocate_result(job, home_job, program_id, status);
-        if status == Status::Completed || self.table.read().get(&keys::encode_retains_inputs(job))?.is_none() {
+        if status == Status::Completed
+            || !may_retain_input
+            || self.table.read().get(&keys::encode_retains_inputs(job))?.is_none()
+        {
             self.table.active.delete(keys::encode_launch_input(serial));
         } else {
             let key = keys::encode_retained_input(job, program_id);
-            self.table.active.insert_new(key, encode(&RetainedInput::Launch { serial })[..].into());
+            // Not `insert_new`: these keys are scattered, so a partial checkpoint must be able to store them.
+            self.table.active.put(key, encode(&RetainedInput::Launch { serial })[..].into());
         }
         self.ledger.finished_serials.insert(serial..serial + 1);
         self.table.active.insert_new(result_key, outcome);

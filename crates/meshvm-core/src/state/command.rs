@@ -6,6 +6,7 @@
 
 use std::mem;
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 use bytes::Bytes;
 use meshvm_protocol::{Epoch, JobNumber, JobSchedule, ShardId, Status, pack_quickly};
@@ -16,7 +17,7 @@ use super::{ControlEntry, ForkRecord};
 use crate::codec::{decode_next, encode_into};
 use crate::error::{FatalError, Result};
 use crate::io::LogPosition;
-use crate::store::{LinkId, LogSlice, LoggedValue, Slice, Value, unpack_commands};
+use crate::store::{LinkId, LogSlice, LoggedValue, Slice, Value, keys, unpack_commands, visit_writes};
 use crate::token::{AttemptId, ChainSize, ProgramKey, Transfer, TransferId, TransferKind};
 
 /// From this length on, a payload is an attachment.
@@ -125,6 +126,13 @@ pub(crate) enum Command<'a> {
         writes: Slice<'a>,
     },
     ScheduleJob(JobNumber, JobSchedule),
+    /// At the home shard: ends queued launches, or queued children of one depth, of a cancelled job. Each launch gets
+    /// `outcome`, and a child gets no result. Since cluster version 5.
+    CancelQueued {
+        job: JobNumber,
+        serials: Range<u64>,
+        outcome: Slice<'a>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -253,8 +261,31 @@ impl Command<'_> {
     fn has_program_effects(&self) -> bool {
         matches!(
             self,
-            Self::Stop(_) | Self::Result { .. } | Self::Decide { .. } | Self::Fork(_) | Self::ChildResult { .. }
+            Self::Stop(_)
+                | Self::Result { .. }
+                | Self::Decide { .. }
+                | Self::Fork(_)
+                | Self::ChildResult { .. }
+                | Self::CancelQueued { .. }
         )
+    }
+
+    /// Whether the command adds records or programs, or continues a program.
+    fn adds_data(&self) -> bool {
+        match self {
+            Self::Stop(stop) => stop.outbound.kind != TransferKind::Result(Status::Cancelled),
+            Self::Launch { launches, .. } => !launches.is_empty(),
+            Self::Write(writes) => {
+                let mut has_record = false;
+                visit_writes(writes.0, |key, _| has_record |= keys::is_record(key)).is_err() || has_record
+            }
+            Self::RestorePrograms { .. }
+            | Self::RestoreRetriedPrograms { .. }
+            | Self::RestoreResults { .. }
+            | Self::InstallFile { .. }
+            | Self::History { .. } => true,
+            _ => false,
+        }
     }
 
     /// Whether anyone relies on the command once it is applied. A shard that loses one of the others only repeats it.
@@ -270,6 +301,11 @@ impl Command<'_> {
 /// Whether a command of the entry `data` has program effects.
 pub(crate) fn has_program_effects(data: &[u8]) -> Result<bool> {
     Ok(!ControlEntry::is_control_entry(data) && has_command(data, &[], |command| command.has_program_effects())?)
+}
+
+/// Whether a command of the entry `data` adds records or programs, or continues a program.
+pub(crate) fn adds_data(data: &[u8]) -> Result<bool> {
+    Ok(!ControlEntry::is_control_entry(data) && has_command(data, &[], |command| command.adds_data())?)
 }
 
 /// Whether a leader applies the entry `data` only once its commit record is durable (see `raft::salvage`).

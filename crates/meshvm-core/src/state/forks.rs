@@ -73,7 +73,7 @@ impl Ledger {
         self.forks.get(&parent.job)?.children.get(&parent.serial).cloned()
     }
 
-    /// Whether `parent` is parked, and all its children have a result.
+    /// Whether `parent` is parked, and all its children have ended.
     pub(crate) fn is_joinable(&self, parent: ProgramKey) -> bool {
         self.find_children(parent).is_some_and(|serials| self.finished_serials.gaps(&serials).next().is_none())
     }
@@ -125,6 +125,19 @@ impl Shard {
         self.ledger.finished_serials.insert(serial..serial + 1);
         self.ledger.forks.entry(job).and_modify(|forks| forks.unfinished_count -= 1);
         Ok(Applied::Other)
+    }
+
+    /// Returns `false`, without an effect, unless `serials` are queued children of one depth.
+    pub(super) fn cancel_queued_children(&mut self, job: JobNumber, serials: &Range<u64>) -> bool {
+        let Some(forks) = self.ledger.forks.get_mut(&job) else { return false };
+        let Some(queued) = forks.queued_serials.iter_mut().find(|queued| queued.gaps(serials).next().is_none()) else {
+            return false;
+        };
+        queued.remove(serials.clone());
+        forks.unfinished_count -= serials.end - serials.start;
+        self.ledger.finished_serials.insert(serials.clone());
+        serials.clone().for_each(|serial| self.table.active.delete(keys::encode_launch_input(serial)));
+        true
     }
 
     /// Takes custody for a stop that consumes no transfer: the first stop of a child, or the join of a parent. Returns

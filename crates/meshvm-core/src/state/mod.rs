@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use meshvm_protocol::{
-    Configuration, Epoch, Incarnation, JobNumber, JobProgress, JobSchedule, Priority, RecoveryStep, ShardId,
+    Configuration, Epoch, Incarnation, JobNumber, JobProgress, JobSchedule, Priority, RecoveryStep, ShardId, SpaceUse,
 };
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
@@ -29,8 +29,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::Applied;
 pub(crate) use self::command::{
-    Command, Decision, EntryBuilder, LaunchRecord, RestoredProgram, StopRecord, UnpackedBlocks, has_program_effects,
-    needs_commit_record,
+    Command, Decision, EntryBuilder, LaunchRecord, RestoredProgram, StopRecord, UnpackedBlocks, adds_data,
+    has_program_effects, needs_commit_record,
 };
 pub(crate) use self::control::{ControlEntry, EncodedMap};
 pub(crate) use self::forks::{ForkRecord, JobForks};
@@ -176,6 +176,15 @@ impl JobFlags {
 
     pub(crate) fn is_cancelled(&self, job: JobNumber) -> bool {
         self.cancelled.contains(&job.0) || self.is_closed(job)
+    }
+
+    /// How much disk space the programs of `job` must leave.
+    pub(crate) fn get_space_use(&self, job: JobNumber) -> SpaceUse {
+        match (self.is_closed(job), self.cancelled.contains(&job.0)) {
+            (true, _) => SpaceUse::Deletion,
+            (false, true) => SpaceUse::Cancellation,
+            (false, false) => SpaceUse::Programs,
+        }
     }
 
     pub(crate) fn record_purge(&mut self, job: JobNumber) {

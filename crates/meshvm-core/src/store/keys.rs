@@ -365,6 +365,50 @@ pub(crate) fn decode_first_number(key: &[u8]) -> Result<u64> {
     number.ok_or_else(|| FatalError::ViolatedInvariant(format!("key {key:?} has no number")))
 }
 
+/// Whether the store may have `key` ahead of its manifest. Applying a command must never read such a key, because the
+/// replay would find a later value.
+pub(super) fn may_be_stored_early(key: &[u8]) -> bool {
+    use Space::*;
+    let spaces = [
+        Link,
+        LaunchInput,
+        InputHash,
+        Result,
+        BeforeImage,
+        RetainedInput,
+        RetryOrigin,
+        ReloadedResult,
+        History,
+        ProgramIdBlock,
+        UndoPlan,
+        RestoredState,
+        Fork,
+        ParkedState,
+        ChildResult,
+        ShardIdBlock,
+        StartDeadline,
+        FeedData,
+        IdBlock,
+        StepOutput,
+    ];
+    spaces.map(|space| space as u8).contains(&key[0])
+}
+
+pub(super) fn is_history(key: &[u8]) -> bool {
+    key[0] == Space::History as u8
+}
+
+/// Keys for which this is equal are neighbours in the store. A key that `is_new` follows all earlier ones of its space, or for a
+/// result, of its job.
+pub(super) fn get_neighbourhood(key: &[u8], is_new: bool) -> &[u8] {
+    match key[0] {
+        space if is_new && space == Space::Result as u8 => &key[..1 + size_of::<JobNumber>()],
+        _ if is_new => &key[..1],
+        space if space == Space::ProgramId as u8 => &key[..key.len() - 1],
+        _ => key,
+    }
+}
+
 pub(crate) fn is_input_hash(key: &[u8]) -> bool {
     key.first() == Some(&(Space::InputHash as u8))
 }

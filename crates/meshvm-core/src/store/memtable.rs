@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::checkpoint_size::PendingWrite;
 use super::sorted_map::SortedMap;
 use super::{Key, LoggedValue, Value, ValueRef, WrittenValue};
 use crate::io::LogPosition;
@@ -22,6 +23,10 @@ struct Slot {
 impl Slot {
     fn get_value(&self) -> Option<ValueRef<'_>> {
         self.value.as_ref().map(Value::to_ref)
+    }
+
+    fn to_write<'a>(&'a self, key: &'a [u8]) -> PendingWrite<'a> {
+        PendingWrite { key, value: self.value.as_ref(), is_new: self.is_new }
     }
 
     fn measure(&self, key_length: usize) -> usize {
@@ -109,6 +114,19 @@ impl Memtable {
         self.bytes -= bytes;
         let first_log_position = values.iter().map(|(_, value)| value.slice.position).min();
         (Self { slots: SortedMap::Tree(slots), bytes, first_log_position }, values)
+    }
+
+    pub(super) fn iter_pending_writes(&self) -> impl Iterator<Item = PendingWrite<'_>> {
+        self.slots.iter_from(&[]).map(|(key, slot)| slot.to_write(key))
+    }
+
+    /// Moves the writes for which `is_selected` holds to a new memtable. Their values must be inline.
+    pub(super) fn extract_writes(&mut self, mut is_selected: impl FnMut(PendingWrite<'_>) -> bool) -> Self {
+        let slots = self.slots.convert_to_tree().extract_if(.., |key, slot| is_selected(slot.to_write(key)));
+        let mut extracted = Self::default();
+        slots.for_each(|(key, slot)| extracted.set_slot(key, slot));
+        self.bytes -= extracted.bytes;
+        extracted
     }
 
     /// Restores the memtable whose values `split_logged` has listed.

@@ -4,6 +4,7 @@
 //! store. A link or launch input stays in the write-ahead log until it is old, so that of a program which finishes soon
 //! is written to disk only once.
 
+mod checkpoint_size;
 mod disk;
 mod gaps;
 mod installed_files;
@@ -26,6 +27,7 @@ mod table;
 mod value;
 mod writes;
 
+pub(crate) use self::checkpoint_size::CheckpointSize;
 pub(crate) use self::disk::{Disk, LOAD_STALL_TIMEOUT, SharedLog, Tables};
 pub(crate) use self::gaps::GapCache;
 pub(crate) use self::key_range::{KeyRange, get_key_range, get_prefix_range, get_whole_range};

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::checkpoint_size::{CheckpointSize, PendingWrite, measure_writes};
 use super::installed_files::{find_hidden_records, iter_overlapping_keys};
 use super::memtable::SLOT_OVERHEAD_BYTES;
 use super::recent_links::RecentLinks;
@@ -86,6 +87,8 @@ pub(crate) struct Table {
     /// and sort them in the checkpoint's thread, or in `index_records`.
     deferred_writes: Option<DeferredWrites>,
     deferred_write_count: usize,
+    /// The puts of `apply_writes` that await a checkpoint, without records. Each may lie between two stored keys.
+    pub scattered_put_count: u64,
     /// They follow all other links, and `read` does not see them until `index_links`.
     recent_links: RecentLinks,
     /// By attempt and stop index. Most footprints are deleted before anything reads them, so they enter `active` only
@@ -114,6 +117,7 @@ impl Table {
             active: Memtable::default(),
             deferred_writes: Some(DeferredWrites::default()),
             deferred_write_count: 0,
+            scattered_put_count: 0,
             recent_links: RecentLinks::default(),
             deferred_footprints: FxHashMap::default(),
             frozen: None,
@@ -130,6 +134,7 @@ impl Table {
         visit_writes(writes, |key, value| {
             if value.is_some() {
                 self.gaps.record_put(key);
+                self.scattered_put_count += u64::from(!keys::is_record(key));
             }
             match &mut self.deferred_writes {
                 Some(deferred_writes) if keys::is_record(key) => {
@@ -282,6 +287,45 @@ impl Table {
         count
     }
 
+    /// Bounds what a checkpoint of all writes takes. `is_stored` says whether the store's manifest has this table. It takes
+    /// linear time.
+    pub(crate) fn measure_checkpoint(&self, is_stored: bool, page_bytes: u64) -> CheckpointSize {
+        let link_key = keys::encode_link(LinkId::default());
+        let links = self.recent_links.iter_from(LinkId::default()).map(|(_, value)| value);
+        let unindexed_writes = links.chain(self.deferred_footprints.values());
+        let unindexed_writes =
+            unindexed_writes.map(|value| PendingWrite { key: &link_key, value: Some(value), is_new: true });
+        let mut size = measure_writes(self.active.iter_pending_writes().chain(unindexed_writes), is_stored, page_bytes);
+        let deferred_bytes = self.deferred_writes.as_ref().map_or(0, |writes| writes.byte_count);
+        size.added_bytes +=
+            (deferred_bytes + self.deferred_write_count * size_of::<u64>() + self.received_bytes) as u64;
+        size
+    }
+
+    /// Freezes those writes that the store may have ahead of its manifest and that fit in `remaining_bytes`, which it reduces.
+    /// Unless `may_add_data`, it takes only writes that free space.
+    pub(crate) fn begin_partial_checkpoint(
+        &mut self,
+        remaining_bytes: &mut u64,
+        may_add_data: bool,
+        page_bytes: u64,
+    ) -> Option<Arc<FrozenTable>> {
+        assert!(self.frozen.is_none(), "a checkpoint of {:?} is already in progress", self.id);
+        let memtable = self.active.extract_writes(|write| {
+            let is_selected = write.measure_early(page_bytes) <= *remaining_bytes
+                && write.may_be_early()
+                && (may_add_data || write.frees_space());
+            if is_selected {
+                *remaining_bytes -= write.measure_early(page_bytes);
+                self.scattered_put_count = self.scattered_put_count.saturating_sub(write.value.is_some().into());
+            }
+            is_selected
+        });
+        let (received_parts, installed_files, deferred_writes) = Default::default();
+        let frozen = FrozenTable { id: self.id, received_parts, installed_files, memtable, deferred_writes };
+        (!frozen.memtable.is_empty()).then(|| self.frozen.insert(Arc::new(frozen)).clone())
+    }
+
     /// Freezes the writes so far, except for `kept`, which was split from `active` and stays in the log.
     pub(crate) fn begin_checkpoint(&mut self, kept: Memtable) -> Arc<FrozenTable> {
         assert!(self.frozen.is_none(), "a checkpoint of {:?} is already in progress", self.id);
@@ -290,6 +334,7 @@ impl Table {
         let installed_files = mem::take(&mut self.installed_files);
         let frozen = FrozenTable { id: self.id, received_parts, installed_files, memtable, deferred_writes };
         (self.is_frozen_indexed, self.deferred_write_count, self.received_bytes) = (false, 0, 0);
+        self.scattered_put_count = 0;
         self.frozen.insert(Arc::new(frozen)).clone()
     }
 

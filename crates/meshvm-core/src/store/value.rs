@@ -89,6 +89,13 @@ pub(crate) enum Value {
 }
 
 impl Value {
+    pub(super) fn len(&self) -> usize {
+        match self {
+            Self::Inline(data) => data.len(),
+            Self::Logged(value) => value.part.map_or(value.slice.len(), |(_, length)| length.get() as usize),
+        }
+    }
+
     pub(crate) fn to_ref(&self) -> ValueRef<'_> {
         match self {
             Self::Inline(data) => ValueRef::Inline(data),

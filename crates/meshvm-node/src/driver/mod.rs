@@ -206,7 +206,10 @@ impl Driver {
             }
             Event::LogSynced(position) => self.node.handle(now, Input::LogSynced(position)),
             Event::CheckpointWritten(store) => {
-                self.node.handle(now, Input::CheckpointWritten(store.into_state(&self.page_loader)))
+                self.node.handle(now, Input::CheckpointWritten(store.into_state(&self.page_loader)))?;
+                // Until the next measurement, the checkpoint counts with its bound.
+                self.next_disk_measurement = now;
+                self.measure_disk(now)
             }
             Event::StoreReplaced(store) => {
                 self.node.handle(now, Input::StoreReplaced(store.into_state(&self.page_loader)))

@@ -14,7 +14,7 @@ use crate::workload::{decode_document, encode_document};
 const FEED: FeedId = FeedId(7);
 const CUT: CutId = CutId(1);
 
-fn build_installation(version: u64, has_snapshot: bool, cut: Option<CutId>) -> FeedRequest {
+pub(super) fn build_installation(version: u64, has_snapshot: bool, cut: Option<CutId>) -> FeedRequest {
     let definition = FeedDefinition {
         name: "feed".into(),
         partition_prefix: String::new(),
@@ -31,7 +31,7 @@ fn is_not_first_decision(_: NodeId, _: NodeId, message: &PeerMessage) -> bool {
 }
 
 impl Cluster {
-    fn call_feed(&mut self, request: FeedRequest) -> Response {
+    pub(super) fn call_feed(&mut self, request: FeedRequest) -> Response {
         self.call_shard(DATA_SHARD, ShardRequest::Feeds(request))
     }
 

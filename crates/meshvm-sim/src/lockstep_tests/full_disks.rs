@@ -11,7 +11,7 @@ use super::*;
 use crate::workload::encode_document;
 
 const VALUE_BYTES: usize = 10_000;
-const LARGE_DISK_BYTES: u64 = 1 << 30;
+pub(super) const LARGE_DISK_BYTES: u64 = 1 << 30;
 const ALL_MEMBERS: [NodeId; 4] = [FIRST_LEADER, CANDIDATE, VOTER, JOINER];
 /// Each stop writes 4 KB that do not compress below 2 KB.
 const WRITING_BODY: &str = "
@@ -36,13 +36,13 @@ return numbers
 ";
 
 impl Cluster {
-    fn initialize_with_large_disks(data_shard_count: u32) -> Self {
+    pub(super) fn initialize_with_large_disks(data_shard_count: u32) -> Self {
         let mut cluster = Self::initialize(data_shard_count, Config::default());
         cluster.members.iter_mut().for_each(|member| member.disk_capacity = Some(LARGE_DISK_BYTES));
         cluster
     }
 
-    fn set_free_bytes(&mut self, id: NodeId, free_bytes: u64) {
+    pub(super) fn set_free_bytes(&mut self, id: NodeId, free_bytes: u64) {
         let member = self.get_member(id);
         member.disk_capacity = Some(member.disk.0.borrow().image.measure_bytes() + free_bytes);
     }
@@ -51,7 +51,7 @@ impl Cluster {
         self.get_member(id).node.as_ref().unwrap().get_status()
     }
 
-    fn run_with_checkpoints(&mut self, duration: Duration) {
+    pub(super) fn run_with_checkpoints(&mut self, duration: Duration) {
         let end_time = self.now + duration;
         while self.now < end_time {
             self.step_nodes(|_, _, _| true);
@@ -79,7 +79,7 @@ impl Cluster {
         (batch_index, None)
     }
 
-    fn count_partition_records(&mut self) -> usize {
+    pub(super) fn count_partition_records(&mut self) -> usize {
         let query = RecordQuery::for_partition(&self.find_partition(SHARD), "", None, None);
         match self.call_shard(SHARD, ShardRequest::Records(RecordRequest::ReadRecords(query))) {
             Response::Records(RecordResponse::Records { records, has_more: false }) => records.len(),

@@ -9,6 +9,7 @@ mod checkpoints;
 mod elections;
 mod feeds;
 mod foundings;
+mod full_disk_deletions;
 mod full_disks;
 mod installations;
 mod late_batches;
@@ -61,6 +62,7 @@ use meshvm_protocol::{
 
 use crate::disk::{Disk, DiskImage};
 use crate::membership::build_member;
+use crate::pause_monitor::PauseMonitor;
 
 /// In the order in which they campaign for the metadata shard.
 const FIRST_LEADER: NodeId = NodeId(1);
@@ -81,6 +83,7 @@ struct Member {
     host_locks: Option<HostLocks>,
     /// Without it, the node does not measure its disk.
     disk_capacity: Option<u64>,
+    pause_monitor: PauseMonitor,
     is_disk_stalled: bool,
     sync_duration: Duration,
     /// The start time and the log position of the sync in progress.
@@ -192,6 +195,7 @@ impl Cluster {
                 node: Some(node),
                 disk,
                 disk_capacity,
+                pause_monitor,
                 is_disk_stalled,
                 sync_duration,
                 pending_sync,
@@ -206,7 +210,10 @@ impl Cluster {
             if let Some(capacity_bytes) = *disk_capacity {
                 let used_bytes = disk.0.borrow().image.measure_bytes();
                 assert!(used_bytes <= capacity_bytes, "node {sender} uses {used_bytes} of {capacity_bytes} bytes");
-                node.handle(now, disk.measure_space(capacity_bytes, DISK_RESERVE_BYTES)).unwrap();
+                let measurement = disk.measure_space(capacity_bytes, DISK_RESERVE_BYTES, |image, space| {
+                    pause_monitor.check_growth(sender, image, space, unwritten_checkpoint.is_some())
+                });
+                node.handle(now, measurement).unwrap();
             }
             node.step(now, &mut effects).unwrap();
             *unwritten_checkpoint = effects.checkpoint.or(unwritten_checkpoint.take());
@@ -261,9 +268,17 @@ impl Cluster {
 
     fn write_checkpoints(&mut self, nodes: &[NodeId]) {
         for &id in nodes {
-            let Member { disk, unwritten_checkpoint, is_checkpoint_stalled, .. } = self.get_member(id);
+            let Member { disk, unwritten_checkpoint, is_checkpoint_stalled, disk_capacity, .. } = self.get_member(id);
             if let Some(checkpoint) = unwritten_checkpoint.take_if(|_| !*is_checkpoint_stalled) {
-                disk.write_checkpoint(&checkpoint).unwrap();
+                if let Some(capacity_bytes) = *disk_capacity {
+                    let used_bytes = disk.write_measured_checkpoint(&checkpoint).unwrap();
+                    assert!(
+                        used_bytes <= capacity_bytes,
+                        "a checkpoint of node {id} needs {used_bytes} of {capacity_bytes} bytes"
+                    );
+                } else {
+                    disk.write_checkpoint(&checkpoint).unwrap();
+                }
                 let store = disk.view_store();
                 self.pass_input(id, Input::CheckpointWritten(store));
                 self.run_merges(id, self.merge_backlog_max);

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::num::NonZeroU32;
 
+use meshvm_compiler::Entry;
 use meshvm_protocol::{Budget, JobDefinition, JobNumber, JobRequest, JobResponse, Launch, Outcome, Placement};
 use serde_json::{Value, json};
 
@@ -44,9 +45,10 @@ impl Cluster {
         let mut request = self.build_launch(home, "def main(request): pass", &Value::Null);
         if let ShardRequest::Jobs(JobRequest::Launch { job, definition, launches, .. }) = &mut request {
             let module = meshvm_compiler::compile(&source).unwrap().into();
-            let placement = Placement::Move;
-            (*job, *definition) =
-                (number, Some(JobDefinition { module, budget, placement, max_attempts, combiner: None }));
+            let compile_combiner =
+                || meshvm_compiler::compile_entry(&source, &Default::default(), "null", Entry::Combine).unwrap().into();
+            let (placement, combiner) = (Placement::Move, header.contains("def combine").then(compile_combiner));
+            (*job, *definition) = (number, Some(JobDefinition { module, budget, placement, max_attempts, combiner }));
             *launches = ids.take(program_count).map(|id| Launch::new(id, &input)).collect();
         }
         let response = self.call_shard(home, request);

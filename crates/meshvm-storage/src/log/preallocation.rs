@@ -4,9 +4,14 @@
 use std::os::unix::fs::FileExt;
 
 use super::segments::Segment;
+use crate::free_space::measure_disk_space;
 
 const ALLOCATION_BYTES_MIN: u64 = 1 << 20;
 const ALLOCATION_BYTES_MAX: u64 = 16 << 20;
+/// Allocated blocks count as used, so they take at most this part of the free space.
+const FREE_SPACE_DIVISOR: u64 = 8;
+/// Only whole segments are freed, so on a full disk one has as little as this.
+const SEGMENT_BYTES_MIN: u64 = 128 << 10;
 /// Zeroing doubles the bytes written, so it stops once group commits are longer than this on average. They grow by
 /// themselves when the disk's bandwidth is the limit.
 const ZEROED_GROUP_BYTES_MAX: u64 = 96 << 10;
@@ -26,15 +31,28 @@ pub(super) struct Preallocator {
     /// The file system has marked the blocks before this position as written.
     written_end: u64,
     average_group_bytes: u64,
+    /// Of the file system, at the last allocation.
+    free_bytes: u64,
 }
 
 impl Preallocator {
     pub(super) fn new(position: u64) -> Self {
-        Self { initial_position: position, allocated_end: position, written_end: position, average_group_bytes: 0 }
+        Self {
+            initial_position: position,
+            allocated_end: position,
+            written_end: position,
+            average_group_bytes: 0,
+            free_bytes: u64::MAX,
+        }
     }
 
     pub(super) fn begin_segment(&mut self, position: u64) {
         (self.allocated_end, self.written_end) = (position, position);
+    }
+
+    /// Returns `segment_bytes`, or less if the disk is nearly full.
+    pub(super) fn limit_segment(&self, segment_bytes: u64) -> u64 {
+        segment_bytes.min((self.free_bytes / FREE_SPACE_DIVISOR).max(SEGMENT_BYTES_MIN))
     }
 
     pub(super) fn get_written_end(&self) -> u64 {
@@ -49,8 +67,9 @@ impl Preallocator {
         if end <= self.allocated_end {
             return;
         }
+        self.free_bytes = measure_disk_space(&segment.path).map_or(u64::MAX, |space| space.free_bytes);
         let step = (start - self.initial_position).clamp(ALLOCATION_BYTES_MIN, ALLOCATION_BYTES_MAX);
-        let end = (start + step).min(segment_end).max(end);
+        let end = (start + step.min(self.free_bytes / FREE_SPACE_DIVISOR)).min(segment_end).max(end);
         let (offset, length) = (segment.get_offset(self.allocated_end), end - self.allocated_end);
         // Some file systems do not support this, and the write reports a full disk.
         let _ = rustix::fs::fallocate(&segment.file, rustix::fs::FallocateFlags::empty(), offset, length);

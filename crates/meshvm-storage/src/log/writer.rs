@@ -213,12 +213,13 @@ impl Writer {
     }
 
     fn commit_group(&mut self, group: &mut [Batch], length: u64) -> io::Result<()> {
-        if self.position - self.segment.start >= self.segment_bytes {
+        let segment_bytes = self.preallocator.limit_segment(self.segment_bytes);
+        if self.position - self.segment.start >= segment_bytes {
             self.segment = self.reader.create_segment(self.position, self.is_uncertain)?;
             self.preallocator.begin_segment(self.position);
             self.direct_writer.open_segment(&self.segment.path);
         }
-        let (start, segment_end) = (self.position, self.segment.start + self.segment_bytes);
+        let (start, segment_end) = (self.position, self.segment.start + segment_bytes);
         self.preallocator.allocate_blocks(&self.segment, start, start + length, segment_end);
         let clears_uncertainty = group.iter().any(|batch| batch.clears_uncertainty);
         let mut runs = Vec::new();

@@ -347,12 +347,13 @@ impl<'a> TreeWalk<'a> {
     }
 }
 
-/// Checks the tree that lists the free pages. No read meets damage there, but it can fail every commit.
-pub(super) fn verify_free_pages(file: &File, commit: Commit) -> io::Result<()> {
+/// Checks the tree that lists the free pages, and returns those. No read meets damage there, but it can fail every commit.
+pub(super) fn list_free_pages(file: &File, commit: Commit) -> io::Result<Vec<u64>> {
     struct FreeListCheck<'a> {
         file: &'a File,
         commit: Commit,
         seen_pages: std::collections::HashSet<u64>,
+        free_pages: Vec<u64>,
     }
 
     impl Visitor for FreeListCheck<'_> {
@@ -370,13 +371,15 @@ pub(super) fn verify_free_pages(file: &File, commit: Commit) -> io::Result<()> {
             read_bytes(self.file, position, &mut value)?;
             let mut words = value.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word));
             let count = words.next().unwrap_or(NO_PAGE) as usize;
-            if count > words.len() || !words.take(count).all(|number| self.commit.has_page(number)) {
+            if count > words.len() || !words.clone().take(count).all(|number| self.commit.has_page(number)) {
                 return Err(report_corruption(format!("the list of free pages at offset {position} is malformed")));
             }
+            self.free_pages.extend(words.take(count));
             Ok(())
         }
     }
 
-    let mut check = FreeListCheck { file, commit, seen_pages: Default::default() };
-    TreeWalk::new(file, commit).run(commit.free_tree, &mut check).map(drop)
+    let mut check = FreeListCheck { file, commit, seen_pages: Default::default(), free_pages: Vec::new() };
+    TreeWalk::new(file, commit).run(commit.free_tree, &mut check)?;
+    Ok(check.free_pages)
 }

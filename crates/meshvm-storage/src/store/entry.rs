@@ -77,6 +77,16 @@ impl<'a> Entry<'a> {
         entry.verify_checksum().map(|()| entry)
     }
 
+    /// Like `parse`, for an entry whose value is not used. It reads only the last page of a large one.
+    pub(super) fn parse_without_large_value(
+        found: Found<'a>,
+        database: Database,
+        transaction: &RoTxn,
+    ) -> heed::Result<Self> {
+        let entry = Self::parse_unverified(found, database, transaction)?;
+        entry.verify_key(database, transaction).map(|()| entry)
+    }
+
     /// `verify_checksum` or `verify_key` must follow.
     pub(super) fn parse_unverified(found: Found<'a>, database: Database, transaction: &RoTxn) -> heed::Result<Self> {
         let (key, stored) = found.ok_or_else(|| report_damage("entries are missing", SUMMARY_KEY))?;

@@ -9,6 +9,7 @@ mod compaction;
 mod data_file;
 mod entry;
 mod fault_handler;
+mod free_pages;
 mod hash_file;
 mod page_hashes;
 mod reader_table;
@@ -21,14 +22,14 @@ mod writer;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use heed::types::Bytes;
 use heed::{CommitOrAbort, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
 
 pub use self::batch::WriteBatch;
 use self::compaction::remove_incomplete_copies;
-use self::data_file::{Commit, verify_free_pages};
+use self::data_file::{Commit, list_free_pages};
 use self::entry::Summary;
 use self::fault_handler::FaultScope;
 pub use self::fault_handler::{FaultAction, handle_store_faults};
@@ -65,6 +66,8 @@ pub struct Store {
     file: Arc<File>,
     /// Of the last commit. The lock is held during a commit.
     page_hashes: Arc<Mutex<Arc<PageHashes>>>,
+    /// Of the earlier commits. Each snapshot holds those of its own.
+    earlier_hashes: Arc<Mutex<Vec<Weak<PageHashes>>>>,
     /// What the hash file holds.
     saved_hashes: Arc<Mutex<HashTable>>,
     residency: Arc<ResidencyCache>,
@@ -111,7 +114,7 @@ impl Store {
             // LMDB may crash on a malformed page, so it gets the file only after these walks.
             let file = File::open(&data_path)?;
             let commit = Commit::read(&file)?;
-            verify_free_pages(&file, commit)?;
+            list_free_pages(&file, commit)?;
             match read_hashes(&paths.hash_file, commit).filter(|_| commit.get_file_bytes() > verified_bytes_max) {
                 Some(hashes) => (saved_hashes, page_hashes) = (hashes.table.clone(), hashes),
                 None => page_hashes = page_hashes.advance(&file)?,
@@ -128,6 +131,7 @@ impl Store {
             paths,
             file,
             page_hashes: Arc::new(Mutex::new(Arc::new(page_hashes))),
+            earlier_hashes: Arc::default(),
             saved_hashes: Arc::new(Mutex::new(saved_hashes)),
             residency: Arc::new(ResidencyCache::new()),
             verified_bytes_max,
@@ -138,6 +142,7 @@ impl Store {
         if !store.is_large() {
             store.take_snapshot()?.visit_entries(&[], usize::MAX, |_| {})?;
         }
+        store.truncate_file()?;
         store.save_hashes();
         Ok(store)
     }
@@ -207,6 +212,13 @@ impl Store {
 
     fn lock_page_hashes(&self) -> MutexGuard<'_, Arc<PageHashes>> {
         self.page_hashes.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Keeps only those that a snapshot holds.
+    fn lock_earlier_hashes(&self) -> MutexGuard<'_, Vec<Weak<PageHashes>>> {
+        let mut hashes = self.earlier_hashes.lock().unwrap_or_else(PoisonError::into_inner);
+        hashes.retain(|hashes| hashes.strong_count() > 0);
+        hashes
     }
 
     /// Returns a view of the last commit, and blocks during one. Pages that later commits free are not reused while the

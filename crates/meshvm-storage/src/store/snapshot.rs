@@ -17,6 +17,7 @@ use crate::PageLoader;
 /// LMDB refuses the empty key, so no key is less than this.
 pub(super) const LEAST_KEY: &[u8] = &[0];
 
+const PAGE_BYTES_MIN: usize = 4096;
 /// A value that was read this recently is still in the page cache, so it has not changed.
 const VERIFICATION_LIFETIME: Duration = Duration::from_millis(100);
 
@@ -56,6 +57,11 @@ impl StoreSnapshot {
             *last_verified = Some((address, now));
         }
         Ok(())
+    }
+
+    pub fn get_page_bytes(&self) -> u64 {
+        // The verifier of a store without a commit has no page size.
+        self.pages.page_bytes.max(PAGE_BYTES_MIN) as u64
     }
 
     pub fn get(&self, key: &[u8]) -> io::Result<Option<&[u8]>> {

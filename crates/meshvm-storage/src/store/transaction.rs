@@ -159,6 +159,7 @@ impl<'a> StoreTransaction<'a> {
             self.transaction.commit()?;
             let next_hashes = page_hashes.advance(&self.store.file)?;
             next_hashes.check_summary(self.summary)?;
+            self.store.lock_earlier_hashes().push(Arc::downgrade(&page_hashes));
             *page_hashes = Arc::new(next_hashes);
             drop(page_hashes);
             self.store.save_hashes();
@@ -218,10 +219,10 @@ impl<'a> StoreTransaction<'a> {
                 self.writeback.poll();
                 self.unregister_next_entry(&gap)?;
                 let next = database.get_greater_than(&self.transaction, &gap.next_key)?;
-                let next = Entry::parse(next, *database, &self.transaction)?;
+                let next = Entry::parse_without_large_value(next, *database, &self.transaction)?;
                 next.check_previous_key(hash_key(&gap.next_key))?;
                 self.pages.verify_committed_leaf(&next)?;
-                deleted_bytes += next.key.len() + next.value.len();
+                deleted_bytes += next.key.len() + if next.is_large() { 0 } else { next.value.len() };
                 if deleted_bytes >= READ_AHEAD_BYTES / 2 {
                     deleted_bytes = 0;
                     self.store.read_ahead(&self.pages, next.key, READ_AHEAD_BYTES);

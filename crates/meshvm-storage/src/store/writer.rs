@@ -56,6 +56,16 @@ impl StoreWriter {
         self.compaction.is_some()
     }
 
+    /// Frees the space of the unfinished copy, if there is one.
+    pub fn abandon_compaction(&mut self) {
+        self.compaction = None;
+    }
+
+    /// Returns the space of the free pages to the file system. Returns `false` if a snapshot of an earlier commit prevents that.
+    pub fn release_free_pages(&mut self) -> io::Result<bool> {
+        self.store.punch_free_pages()
+    }
+
     /// Begins or continues a compaction, and copies about `bytes_max` of entries. An error is one of the store itself.
     pub fn advance_compaction(&mut self, bytes_max: usize) -> io::Result<CompactionProgress> {
         let mut compaction = match self.compaction.take().map_or_else(|| Compaction::begin(&self.store, Vec::new()), Ok)

@@ -20,14 +20,15 @@ use crate::token::{FencingToken, ProgramKey};
 /// The work of proposing and applying one item.
 const ITEM_GAS: u64 = 200;
 
-/// `image` is that of the transfer `token`, with its trace. Returns the work done, in gas.
+/// `image` is that of the transfer `token`, with its trace. Returns the work done, in gas, or `None` if the
+/// parent must end instead: its job is cancelled, and no restore has brought children whose gas and writes a join must add up.
 pub(crate) fn propose_fork(
     (token, inbound): (FencingToken, Inbound),
     image: &[u8],
     tail: &mut Tail,
     shard: &Shard,
     context: &mut Context,
-) -> Result<u64> {
+) -> Result<Option<u64>> {
     let (parent, (image, trace)) = (token.transfer.program, split_trace(image));
     let Some(parent_path) = read_path(parent, shard)? else {
         // The home has lost the launch, which applying a result reports.
@@ -40,15 +41,22 @@ pub(crate) fn propose_fork(
             shard,
             context,
         )
-        .map(|()| 0);
+        .map(|()| Some(0));
     };
     let convert_error = |error| FatalError::ViolatedInvariant(format!("the fork of {parent:?}: {error}"));
     let (fork, summary) = (Fork::split(image).map_err(convert_error)?, read_summary(image).map_err(convert_error)?);
     let children =
         ChildRange { parent: parent_path, call_index: summary.fork_count - 1, child_count: fork.items.len() as u32 };
+    let call_prefix = encode_call_prefix(parent.job, &children);
+    if tail.get_job_flags().is_cancelled(parent.job)
+        && !tail.resumed_jobs.contains(parent.job)
+        && !shard.table.read().has_key(&call_prefix, &[])?
+    {
+        return Ok(None);
+    }
     let mut items: Vec<_> = fork.items.iter().map(|item| Some(pack_quickly(item))).collect();
     // After a restore, the parent forks again, and some children have their results already.
-    scan_child_results(&encode_call_prefix(parent.job, &children), &[], shard, |child, _| {
+    scan_child_results(&call_prefix, &[], shard, |child, _| {
         let item = child.positions.last().and_then(|position| items.get_mut(position.item_index as usize));
         item.map(Option::take);
         Ok(ControlFlow::Continue(()))
@@ -70,7 +78,7 @@ pub(crate) fn propose_fork(
         Command::Fork(ForkRecord { inbound: inbound.id, parent, children: stored_fork.children, items, writes })
     })?;
     context.counters.children_proposed += items.len() as u64;
-    Ok((image.len() / 8) as u64 + ITEM_GAS * items.len() as u64)
+    Ok(Some((image.len() / 8) as u64 + ITEM_GAS * items.len() as u64))
 }
 
 /// `result` is the packed outcome with its trace. Returns `false`, without an effect, unless `child` is one.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use meshvm_protocol::{ChildRange, INPUT_BYTES_MAX, unpack};
+use meshvm_protocol::{ChildRange, INPUT_BYTES_MAX, Outcome, Status, Usage, unpack};
 use meshvm_vm::{Join, State};
 
 use super::stored::{ParkedState, StoredFork, encode_call_prefix, scan_child_results};
@@ -72,9 +72,18 @@ impl Joins {
             if byte_count >= STEP_BYTES {
                 return Ok(true);
             }
+            let has_room =
+                |parent: ProgramKey| context.has_shard_room(shard.id, shard.ledger.job_flags.get_space_use(parent.job));
+            // It must not keep the joins of a cancelled job waiting.
+            if let Some(pending) = self.pending.take_if(|pending| !has_room(pending.parent)) {
+                self.queue.push_front(pending.parent);
+            }
             let mut pending = match self.pending.take() {
                 Some(pending) => pending,
-                None => PendingJoin::begin(self.queue.pop_front().expect("a parent is queued"), shard)?,
+                None => match self.queue.iter().position(|&parent| has_room(parent)) {
+                    Some(index) => PendingJoin::begin(self.queue.remove(index).expect("the index is valid"), shard)?,
+                    None => break,
+                },
             };
             pending.add_results(&mut byte_count, shard)?;
             if pending.join.get_next_index().is_some() {
@@ -103,15 +112,33 @@ impl PendingJoin {
         let Self { parent, children, join } = self;
         let Some(first_index) = join.get_next_index() else { return Ok(()) };
         let first_key = keys::encode_child_result(parent.job, &children.get_child(first_index as u64));
+        let (is_cancelled, mut end_index) = (shard.ledger.job_flags.is_cancelled(parent.job), usize::MAX);
+        // A child that has ended in a range has no result.
+        let skip_children = |join: &mut Join, end_index| {
+            while is_cancelled && join.get_next_index().is_some_and(|index| index < end_index) {
+                join.add_outcome(Outcome::new(Status::Cancelled, Usage::default()));
+            }
+        };
         scan_child_results(&encode_call_prefix(parent.job, children), &first_key, shard, |child, stored| {
-            if child.positions.last().map(|position| position.item_index as usize) != join.get_next_index() {
+            let item_index = child.positions.last().map_or(0, |position| position.item_index as usize);
+            skip_children(join, item_index);
+            if join.get_next_index() != Some(item_index) {
                 return Ok(ControlFlow::Break(()));
             }
-            let outcome = stored.unpack_outcome()?;
+            let mut outcome = stored.unpack_outcome()?;
             *byte_count += OVERHEAD_BYTES + stored.result.0.len() + outcome.value.as_ref().map_or(0, Bytes::len);
+            if is_cancelled {
+                // The parent then ends as cancelled, and its image has no values.
+                (outcome.value, outcome.error) = (None, None);
+            }
             join.add_outcome(outcome);
-            Ok(if *byte_count < STEP_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            if *byte_count < STEP_BYTES {
+                return Ok(ControlFlow::Continue(()));
+            }
+            end_index = 0;
+            Ok(ControlFlow::Break(()))
         })?;
+        skip_children(join, end_index);
         if join.get_next_index() == Some(first_index) {
             return Err(create_error(*parent, format_args!("child {first_index} has no result")));
         }
@@ -134,7 +161,12 @@ impl PendingJoin {
         let mut trailer = trace.0.to_vec();
         close_trace(&mut trailer, 0);
         let tracer = Tracer { inbound: Some((&token, &trailer)), epoch: tail.epoch, context, mode: StopMode::Joined };
-        let ending = Ending::Hopped(State { image: self.join.finish(), input, input_parts: Vec::new() });
+        let mut ending = Ending::Hopped(State { image: self.join.finish(), input, input_parts: Vec::new() });
+        // A full disk may have no room for another copy of the state.
+        if shard.ledger.job_flags.is_closed(parent.job) {
+            let outcome = Outcome::new(Status::Cancelled, ending.get_usage());
+            ending = Ending::Finished(Outcome { output: ending.read_output(), ..outcome });
+        }
         let (mut stop, state) = PreparedStop::new(parent, &tracer, input_reference, ending, None);
         if token.transfer.state_bytes >= EARLY_COLLECTION_BYTES_MIN {
             stop.superseded_link = Some(token.get_link());

@@ -10,5 +10,5 @@ mod trace_requests;
 pub(crate) use self::backups::{UnfinishedChild, add_parked_transfers, describe_child_result, load_child};
 pub(crate) use self::forks::{propose_child_result, propose_fork};
 pub(crate) use self::joins::Joins;
-pub(crate) use self::stored::{read_child_start, read_path};
+pub(crate) use self::stored::{find_restored_state, read_child_start};
 pub(crate) use self::trace_requests::answer_tree_request;

@@ -85,7 +85,7 @@ pub(super) fn scan_child_results(
 }
 
 /// Returns `None` if the home has no such unfinished program.
-pub(crate) fn read_path(program: ProgramKey, shard: &Shard) -> Result<Option<ProgramPath>> {
+pub(super) fn read_path(program: ProgramKey, shard: &Shard) -> Result<Option<ProgramPath>> {
     if let Some((parent, item_index)) = shard.ledger.find_parent(program) {
         return Ok(Some(StoredFork::read(parent, shard)?.children.get_child(item_index)));
     }
@@ -102,4 +102,14 @@ pub(crate) fn read_child_start(program: ProgramKey, shard: &Shard) -> Result<Byt
     let trace_start = image.len();
     close_trace(&mut image, trace_start);
     Ok(image.into())
+}
+
+/// Returns the key and the encoded `SuspendedState` from which the queued `program` continues after a restore.
+pub(crate) fn find_restored_state(program: ProgramKey, shard: &Shard) -> Result<Option<(Key, &[u8])>> {
+    let Some(path) = read_path(program, shard)? else { return Ok(None) };
+    let key = match path.positions[..] {
+        [] => keys::encode_restored_state(program.job, &path.root_id),
+        _ => keys::encode_restored_child_state(program.job, &path),
+    };
+    Ok(shard.table.read().get_inline(&key)?.map(|stored| (key, stored)))
 }

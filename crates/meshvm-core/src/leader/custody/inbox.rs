@@ -113,12 +113,11 @@ pub(crate) struct Inbox {
     blocked_bytes: FxHashMap<QueueKey, usize>,
 }
 
-/// Returns `None` if the stops of `job` must wait. A cancelled job ends also on a shard that is paused for lack of disk space,
-/// so that it can be deleted.
+/// Returns `None` if the stops of `job` must wait.
 fn get_rank(job: JobNumber, shard: &Shard, context: &Context) -> Option<Rank> {
     let flags = &shard.ledger.job_flags;
-    let may_write =
-        context.memory.checkpoint_lag.has_quota(job) && (!context.space.is_paused(shard.id) || flags.is_cancelled(job));
+    let may_write = context.memory.checkpoint_lag.has_quota(job)
+        && (!context.space.is_paused(shard.id) || context.has_shard_room(shard.id, flags.get_space_use(job)));
     context.priorities.get_rank(flags.get_priority(job)).filter(|_| may_write)
 }
 

@@ -10,13 +10,13 @@ use super::StopRunner;
 use crate::codec::decode;
 use crate::context::Context;
 use crate::error::{FatalError, Result};
-use crate::leader::children::read_path;
+use crate::leader::children::find_restored_state;
 use crate::leader::custody::{Arrival, ArrivalCause, FinishedStop, propose_stop};
 use crate::leader::tail::Successor;
 use crate::state::link::IMAGE_BYTES_MAX;
 use crate::state::{Shard, close_trace};
 use crate::stop::{Ending, StopMode, Tracer};
-use crate::store::{Memtable, keys};
+use crate::store::Memtable;
 use crate::token::{
     ChainSize, FencingToken, InputHash, InputReference, ProgramKey, Transfer, TransferId, TransferKind,
 };
@@ -53,13 +53,8 @@ impl StopRunner<'_> {
         if !self.tail.resumed_jobs.contains(program.job) {
             return Ok(false);
         }
-        let Some(path) = read_path(program, shard)? else { return Ok(false) };
-        let key = match path.positions[..] {
-            [] => keys::encode_restored_state(program.job, &path.root_id),
-            _ => keys::encode_restored_child_state(program.job, &path),
-        };
-        let Some(stored) = shard.table.read().get_inline(&key)? else { return Ok(false) };
-        if !path.positions.is_empty() {
+        let Some((key, stored)) = find_restored_state(program, shard)? else { return Ok(false) };
+        if shard.ledger.find_parent(program).is_some() {
             self.tail.log_job_image(&key, stored, 0, context);
         }
         let SuspendedState { stop_index, packed_image, trace } = decode(stored)?;

@@ -99,19 +99,15 @@ impl StopRunner<'_> {
             return Ok(0);
         }
         let (ref state, attempt) = self.open_state(&arrival, shard, context)?;
-        // Also in a cancelled job: the children of a restored parent have gas and writes, which only its join adds up.
         if let ArrivalCause::Transfer { token, holder } = arrival.cause
             && let TransferKind::Fork { .. } = token.transfer.kind
         {
             // A parked parent holds no quota.
             self.executor.remote_inputs.release(program.serial);
-            return propose_fork(
-                (token, Inbound::new(&token, holder)),
-                &arrival.state.image,
-                self.tail,
-                shard,
-                context,
-            );
+            let inbound = Inbound::new(&token, holder);
+            if let Some(gas) = propose_fork((token, inbound), &arrival.state.image, self.tail, shard, context)? {
+                return Ok(gas);
+            }
         }
         let is_cancelled = self.tail.get_job_flags().is_cancelled(program.job);
         if is_cancelled || self.participant.must_abort(arrival.get_attempt_id()) {

@@ -24,6 +24,7 @@ const CLOCK_STORES_PER_RETENTION: u64 = 1000;
 const SNAPSHOT_BLOCK_LENGTH: u64 = 2048;
 /// What a step counts for a block beyond its bytes.
 const BLOCK_OVERHEAD_BYTES: usize = 256;
+const STEP_BYTES_MIN: usize = 16 << 10;
 /// A read from the beginning delays the expiry by up to this, or it would start at blocks that expire within a second.
 const EXPIRY_DELAY_MAX: Duration = Duration::from_secs(60);
 
@@ -50,6 +51,8 @@ struct Step<'a> {
     shard: &'a Shard,
     time_ms: u64,
     writes: Memtable,
+    /// What each scan reads. Its writes are smaller.
+    bytes_max: usize,
     has_more_work: bool,
     may_wait_for_disk: bool,
     has_waited_for_disk: bool,
@@ -82,10 +85,10 @@ impl Step<'_> {
                 return Ok(ControlFlow::Break(()));
             }
             byte_count += BLOCK_OVERHEAD_BYTES + block.count_bytes();
-            Ok(if byte_count < BATCH_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            Ok(if byte_count < self.bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
-        self.has_more_work |= byte_count >= BATCH_BYTES;
-        Ok(byte_count < BATCH_BYTES)
+        self.has_more_work |= byte_count >= self.bytes_max;
+        Ok(byte_count < self.bytes_max)
     }
 
     /// Copies the next block of the snapshot. Returns whether the copy has ended.
@@ -193,9 +196,9 @@ impl Step<'_> {
         tail.read(self.shard).scan(&prefix, &[], |key, value| {
             self.writes.delete(key.into());
             byte_count += BLOCK_OVERHEAD_BYTES + value.expect_inline().len();
-            Ok(if byte_count < BATCH_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            Ok(if byte_count < self.bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
-        if byte_count < BATCH_BYTES {
+        if byte_count < self.bytes_max {
             feeds.obsolete_snapshots.pop();
         }
         self.has_more_work |= !feeds.obsolete_snapshots.is_empty();
@@ -258,7 +261,7 @@ impl FeedMaintenance {
     pub(crate) fn run_step(&mut self, tail: &mut Tail, shard: &Shard, context: &Context) -> Result<()> {
         replace_outdated_feeds(tail, shard, context)?;
         let time_ms = tail.feed_clock.advance(context.now);
-        if !context.memory.can_run_stop() {
+        if !context.memory.can_run_stop() || !context.has_shard_room(shard.id, SpaceUse::Deletion) {
             self.schedule_step();
             return Ok(());
         }
@@ -266,6 +269,7 @@ impl FeedMaintenance {
             shard,
             time_ms,
             writes: Memtable::default(),
+            bytes_max: context.limit_deletion_step(shard.id, BATCH_BYTES).max(STEP_BYTES_MIN),
             has_more_work: false,
             may_wait_for_disk: self.load_count < LOAD_COUNT_MAX,
             has_waited_for_disk: false,

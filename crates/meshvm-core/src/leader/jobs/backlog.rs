@@ -59,11 +59,17 @@ impl Backlog {
         }
     }
 
-    pub(super) fn remove_serial(&mut self, depth: usize, serial: u64) {
-        self.serials[depth].remove(serial..serial + 1);
-        self.count -= 1;
+    /// Returns the depth and the serials of the consecutive programs that start next.
+    pub(super) fn get_first_range(&self) -> Option<(usize, Range<u64>)> {
+        self.serials.iter().enumerate().rev().find_map(|(depth, serials)| Some((depth, serials.first()?.clone())))
+    }
+
+    pub(super) fn remove_serials(&mut self, depth: usize, serials: Range<u64>) {
+        let count = serials.end - serials.start;
+        self.serials[depth].remove(serials);
+        self.count -= count;
         if depth == 0 {
-            (self.launch_count, self.start_count) = (self.launch_count - 1, self.start_count + 1);
+            (self.launch_count, self.start_count) = (self.launch_count - count, self.start_count + count);
             let first_serial = self.serials[0].first().map_or(u64::MAX, |serials| serials.start);
             while self.launch_times.pop_front_if(|first| first.end_serial <= first_serial).is_some() {}
         }
@@ -92,12 +98,12 @@ mod tests {
         backlog.insert_serials(0, 0..4, at_second(1));
         backlog.insert_serials(1, 4..6, at_second(2));
         backlog.insert_serials(0, 6..13, at_second(3));
-        (0..3).for_each(|serial| backlog.remove_serial(0, serial));
+        backlog.remove_serials(0, 0..3);
         assert_eq!(backlog.get_first_launch_time(), Some(at_second(1)));
         assert_eq!(backlog.estimate_wait(at_second(5)), Duration::from_secs(8));
-        backlog.remove_serial(0, 3);
+        backlog.remove_serials(0, 3..4);
         assert_eq!(backlog.get_first_launch_time(), Some(at_second(3)));
-        (6..13).for_each(|serial| backlog.remove_serial(0, serial));
+        backlog.remove_serials(0, 6..13);
         assert_eq!((backlog.get_first_launch_time(), backlog.count), (None, 2));
     }
 }

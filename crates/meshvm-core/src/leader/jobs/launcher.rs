@@ -13,6 +13,7 @@ use meshvm_vm::State;
 use rustc_hash::FxHashMap;
 
 use super::backlog::Backlog;
+use super::cancellations::{may_cancel_ranges, propose_cancellation};
 use crate::context::Context;
 use crate::error::{FatalError, Result};
 use crate::flow::Reservation;
@@ -21,7 +22,7 @@ use crate::io::{NEXT_TICK, Timestamp};
 use crate::leader::children::read_child_start;
 use crate::leader::custody::{Arrival, ArrivalCause, Inbox};
 use crate::leader::services::LeaderServices;
-use crate::leader::tail::DecisionCompletion;
+use crate::leader::tail::{DecisionCompletion, Tail};
 use crate::state::{HomeJob, JobFlags, Shard, StartDeadline};
 use crate::store::{LOAD_COUNT_MAX, UnpackedCommands, keys};
 use crate::token::ProgramKey;
@@ -69,6 +70,8 @@ pub(crate) struct Launcher {
     last_read: UnpackedCommands,
     /// The last load of inputs, and the number of loads since a program last started.
     pending_load: (LoadSequence, u8),
+    /// The cancellation of a range is proposed and not applied.
+    pub is_cancelling: bool,
     /// Jobs take turns.
     last_job: JobNumber,
 }
@@ -212,11 +215,11 @@ impl Launcher {
     /// Moves launches to `inbox`, with the packed input as their state's input, and returns whether any moved.
     pub(crate) fn start_programs(
         &mut self,
-        job_flags: &JobFlags,
+        tail: &mut Tail,
         services: &LeaderServices,
         shard: &Shard,
         inbox: &mut Inbox,
-        context: &Context,
+        context: &mut Context,
     ) -> Result<bool> {
         for program in std::mem::take(&mut inbox.suspended_launches) {
             let levels = shard.ledger.forks.get(&program.job).into_iter().flat_map(|forks| &forks.queued_serials);
@@ -230,8 +233,25 @@ impl Launcher {
         for _ in 0..ATTEMPTS_PER_STEP {
             let later_jobs = self.backlogs.range((Bound::Excluded(self.last_job), Bound::Unbounded));
             let mut jobs = later_jobs.chain(&self.backlogs);
-            let Some((&job, backlog)) = jobs.find(|&(&job, _)| !job_flags.is_paused(job)) else { break };
+            let Some((&job, backlog)) = jobs.find(|&(&job, _)| !tail.get_job_flags().is_paused(job)) else { break };
             self.last_job = job;
+            if may_cancel_ranges(job, tail, shard, context) {
+                // One range at a time, so that the next one sees the space that this one has taken.
+                if self.is_cancelling
+                    || !context.memory.can_run_stop()
+                    || !context.has_shard_room(shard.id, tail.get_job_flags().get_space_use(job))
+                {
+                    continue;
+                }
+                let (depth, serials) = backlog.get_first_range().expect("a backlog is not empty");
+                if let Some(serials) = propose_cancellation(job, serials, backlog.has_deadlines, tail, shard, context)?
+                {
+                    self.cached_inputs.retain(|serial, _| !serials.contains(serial));
+                    self.remove_serials(job, depth, serials);
+                    self.is_cancelling = true;
+                    continue;
+                }
+            }
             let HomeJob { progress, is_atomic, .. } = &shard.ledger.jobs[&job];
             let parked_count = shard.ledger.forks.get(&job).map_or(0, |forks| forks.count_parents());
             let running_count = shard.ledger.count_unfinished_programs(job) - parked_count - backlog.count;
@@ -321,19 +341,23 @@ impl Launcher {
         context: &Context,
     ) -> Result<Arrival> {
         let mut arrival = Arrival::new(ArrivalCause::Launch(program), state, context);
-        let backlog = self.backlogs.get_mut(&program.job).expect("the job has a backlog");
-        backlog.remove_serial(depth, program.serial);
-        if backlog.has_deadlines
+        if self.backlogs[&program.job].has_deadlines
             && let Some(deadline) = shard.read_start_deadline(program)?
         {
             arrival.start_deadline = Some(deadline);
             self.deadlines.remove(&(deadline, program.job, program.serial));
         }
-        self.queued_count -= u64::from(depth == 0);
-        if backlog.count == 0 {
-            self.backlogs.remove(&program.job);
-        }
+        self.remove_serials(program.job, depth, program.serial..program.serial + 1);
         Ok(arrival)
+    }
+
+    fn remove_serials(&mut self, job: JobNumber, depth: usize, serials: Range<u64>) {
+        self.queued_count -= if depth == 0 { serials.end - serials.start } else { 0 };
+        let backlog = self.backlogs.get_mut(&job).expect("the job has a backlog");
+        backlog.remove_serials(depth, serials);
+        if backlog.count == 0 {
+            self.backlogs.remove(&job);
+        }
     }
 
     fn take_input(&mut self, program: ProgramKey, shard: &Shard, context: &Context) -> Result<Bytes> {

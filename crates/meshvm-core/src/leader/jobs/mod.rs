@@ -3,6 +3,7 @@
 
 mod backlog;
 mod calls;
+mod cancellations;
 mod catalog;
 mod combined_values;
 mod delays;

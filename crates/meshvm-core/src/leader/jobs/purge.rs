@@ -5,7 +5,7 @@
 
 use std::ops::ControlFlow;
 
-use meshvm_protocol::{JobNumber, RequestError, Response};
+use meshvm_protocol::{JobNumber, RequestError, Response, SpaceUse};
 use rustc_hash::FxHashMap;
 
 use crate::codec::decode;
@@ -65,12 +65,15 @@ impl Purger {
         if !context.memory.checkpoint_lag.has_quota(job) {
             return Err(create_quota_failure(&format!("job number {job}"), context));
         }
+        if !context.has_shard_room(shard.id, SpaceUse::Deletion) {
+            return Err(Failure::Immediate(create_busy_error("the deletion waits for a replica whose disk is full")));
+        }
         // First, so that no client reads a list of results that has gaps.
         tail.update_ledger(&Command::PurgeJob(job), Completion::Nothing);
 
         let purge = self.purges.remove(&job).unwrap_or_default();
         let (mut deletions, mut next_key) = (Memtable::default(), None);
-        let bytes_max = context.memory.memtable_limit / MEMTABLE_SHARE_DIVISOR;
+        let bytes_max = context.limit_deletion_step(shard.id, context.memory.memtable_limit / MEMTABLE_SHARE_DIVISOR);
         // Before the plan of an undo, which a delayed request could otherwise build again.
         tail.seal_history();
         let feed_watermark = tail.get_feeds().find_lowest_watermark();

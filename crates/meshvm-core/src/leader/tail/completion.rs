@@ -70,6 +70,10 @@ pub(crate) enum Completion {
     Fork(Inbound, ProgramKey),
     /// With the parent.
     ChildResult(Inbound, ProgramKey),
+    /// With the number of launches.
+    CancelLaunches(u64),
+    /// With the parent.
+    CancelChildren(ProgramKey),
     Wound(AttemptId),
     NotCommitted(CommitQuery, ShardId),
     Decision(DecisionCompletion),

@@ -40,7 +40,7 @@ pub(crate) use self::restores::{ResumedJobs, StoredRestore, refuse_during_restor
 use self::versions::Versions;
 use self::watches::Watches;
 pub(crate) use self::write_prefetch::WritePrefetch;
-use crate::context::Context;
+use crate::context::{Context, EntryAdmission};
 use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::{NEXT_TICK, RequestId, Timestamp};
@@ -284,7 +284,7 @@ impl Tail {
         });
     }
 
-    /// Adds a command that changes only the ledger.
+    /// Adds a command that has no writes, and needs no before-image.
     pub(crate) fn update_ledger(&mut self, command: &Command<'_>, completion: Completion) {
         match *command {
             Command::CancelJob { job, closes } => self.job_flags.cancel(job, closes),
@@ -320,7 +320,20 @@ impl Tail {
     pub(crate) fn flush_batches(&mut self, group: &mut Group, context: &mut Context) {
         self.write_buffer.clear();
         self.write_buffer.shrink_to(WRITE_BUFFER_BYTES_MAX);
+        if context.space.is_paused(self.shard) {
+            context.record_follower_progress(self.shard, group.find_lowest_match(), group.entries().applied_index());
+        }
         while context.router.may_propose() && group.can_propose() && self.proposals.is_next_batch_due() {
+            let byte_count = self.proposals.measure_next_batch();
+            match context.admit_entries(byte_count as u64, || true) {
+                EntryAdmission::Admitted => {}
+                EntryAdmission::AwaitsCheckpoint => return,
+                EntryAdmission::Refused => {
+                    // That discards the tail, so the entry keeps no deletion waiting.
+                    tracing::warn!(shard = %self.shard, "resigning: the disk has no room for {byte_count} bytes");
+                    return group.observe_epoch(Epoch(self.epoch.0 + 1));
+                }
+            }
             self.proposals.propose_next(self.epoch, context.now, |(entry, blocks)| {
                 debug_assert!(entry.len() <= ENTRY_BYTES_MAX, "an entry has {} bytes", entry.len());
                 let bytes_max = context.config.entry_bytes_max;

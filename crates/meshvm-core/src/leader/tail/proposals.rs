@@ -186,6 +186,11 @@ impl Proposals {
         self.batches.get(self.proposed_count).is_some_and(|batch| is_committed || batch.len() >= BATCH_BYTES)
     }
 
+    /// The size of the next batch before its compression.
+    pub(super) fn measure_next_batch(&self) -> usize {
+        self.batches[self.proposed_count].len()
+    }
+
     /// Passes the next batch to `append`, which returns the index of its entry.
     pub(super) fn propose_next(
         &mut self,
