@@ -5,10 +5,11 @@
 
 use meshvm_protocol::{
     ClusterResponse, Configuration, Epoch, Incarnation, JobNumber, RecoveryProgress, RecoveryStep,
-    ReplicaRecoveryState, RequestError, Response, ShardId, ShardOverride,
+    ReplicaRecoveryState, RequestError, Response, RetentionSetting, ShardId, ShardOverride,
 };
 
 use super::history::merge_history;
+use crate::codec::encode;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::leader::end_recovered_operations;
@@ -17,6 +18,7 @@ use crate::membership::{decode_map, encode_map};
 use crate::raft::RaftServices;
 use crate::replica::{Durability, Replica};
 use crate::state::{ControlEntry, EntryId, has_program_effects};
+use crate::store::keys;
 
 impl Replica {
     pub(crate) fn get_last_job(&self) -> Result<JobNumber> {
@@ -96,6 +98,7 @@ impl Replica {
             self.shard.ledger.map = Some(encode_map(&map));
             self.shard.ledger.last_job = history.get_job_number_base();
             end_recovered_operations(&mut self.shard, context)?;
+            self.disable_retention(number)?;
         }
         self.shard.apply_recovery_step(incarnation, RecoveryStep::AbandonPrograms)?;
         self.shard.applied = EntryId { epoch: Epoch(number), index: number };
@@ -104,6 +107,15 @@ impl Replica {
         self.check_leadership(raft_services, context);
         self.durability = Durability::NeedsCheckpoint;
         Ok(Response::Done)
+    }
+
+    /// The lost entries may have extended the retention, or turned it off. `version` is above all that they can have had.
+    fn disable_retention(&mut self, version: u64) -> Result<()> {
+        let key = keys::encode_retention();
+        if self.shard.table.read().get(&key)?.is_some() {
+            self.shard.table.active.put(key, encode(&RetentionSetting { duration: None, version })[..].into());
+        }
+        Ok(())
     }
 
     /// Applies the entries that may be committed, up to the first that could contradict what a lost entry did.

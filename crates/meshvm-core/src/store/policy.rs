@@ -70,6 +70,8 @@ pub(crate) enum Recovery {
     Fenced,
     /// A restart of the metadata shard ends the unfinished operations (see `end_recovered_operations`).
     Ended,
+    /// A restart of the metadata shard turns the setting off, because an outdated one could delete data.
+    Disabled,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,7 +104,7 @@ impl Space {
         use Backup::{Catalog, Home, Omitted, Records, RunningStates};
         use HomeSection as Section;
         use Purge::{AllPrefixes, CatalogPrefix, HomePrefix, Individual, Temporary};
-        use Recovery::{DeletedWithLocks, DeletedWithPrograms, Ended, Fenced, Kept, Released};
+        use Recovery::{DeletedWithLocks, DeletedWithPrograms, Disabled, Ended, Fenced, Kept, Released};
         use Restore::{Deleted, Derived, Merged, Overwritten, Reloaded, Setting, Untouched, WithJobs};
         let (backup, restore, recovery, purge) = match self {
             // Records and their writers.
@@ -155,8 +157,8 @@ impl Space {
             Self::Fingerprint =>        (Catalog,                           WithJobs,    Kept,                Purge::Kept),
             Self::CatalogMigration =>   (Catalog,                           WithJobs,    Kept,                Purge::Kept),
             // The retention of the backup could delete the jobs that the cluster's own setting keeps.
-            Self::Retention =>          (Catalog,                           Setting,     Kept,                Purge::Kept),
-            // What belongs to one cluster.
+            Self::Retention =>          (Catalog,                           Setting,     Disabled,            Purge::Kept),
+            // What belongs to one cluster. A removed location may return in a recovery, which revokes all named tokens.
             Self::CatalogId =>          (Omitted,                           Untouched,   Kept,                Purge::Kept),
             Self::Locations =>          (Omitted,                           Untouched,   Kept,                Purge::Kept),
             Self::Restore =>            (Omitted,                           Derived,     Fenced,              Purge::Kept),

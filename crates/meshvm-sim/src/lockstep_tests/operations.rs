@@ -1,9 +1,10 @@
 //! Requests about persisted operations that arrive late, or in an order that random faults rarely give.
 
 use meshvm_protocol::{
-    BackupId, CatalogEntry, ControlRequest, CoordinatorId, CoordinatorRequest, ErrorKind, InstallationPart, Operation,
-    OperationDefinition, OperationError, OperationKind, OperationRequest, OperationResponse, OperationState,
-    PartContent, RecordRequest, RequestError, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, TaskOutput,
+    BackupId, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CatalogEntry, ControlRequest, CoordinatorId, CoordinatorRequest,
+    CutRequest, CutScope, CutSettings, ErrorKind, InstallationPart, Operation, OperationDefinition, OperationError,
+    OperationKind, OperationRequest, OperationResponse, OperationState, PartContent, RecordRequest, RequestError,
+    RestorePhase, RestoreRequest, RestoreRun, RestoreScope, TaskOutput,
 };
 
 use super::lost_disks::recover_cluster;
@@ -197,5 +198,20 @@ fn restore_stores_no_catalog_value_that_does_not_decode() {
         let is_refused =
             matches!(&response, Response::Error(RequestError::Invalid(text)) if !text.contains("not a catalog key"));
         assert!(is_refused, "key space {space}: {response:?}");
+    }
+}
+
+/// The backup would take the loaded history for a part of its cut.
+#[test]
+fn restore_of_jobs_waits_on_each_shard_until_a_backup_has_read_the_jobs() {
+    let mut cluster = Cluster::elect_first_leader();
+    let settings = CutSettings { clock: 1, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
+    for shard in [ShardId::METADATA, ShardId(1)] {
+        cluster.call_cut(shard, CutRequest::Open(settings, CutScope::RecordsAndJobs, Default::default()));
+        cluster.call_cut(shard, CutRequest::Start);
+        let response = cluster.begin_restore(shard);
+        assert!(format!("{response:?}").contains("a backup is reading the jobs"), "shard {shard}: {response:?}");
+        cluster.call_cut(shard, CutRequest::ReleaseJobs);
+        assert_eq!(cluster.begin_restore(shard), Response::Done);
     }
 }

@@ -234,3 +234,13 @@ fn job_whose_first_call_the_catalog_has_lost_counts_as_interrupted() {
     let job = &bank.run_command(RECOVER).assert_success().parse_json()["jobs"][0];
     assert_eq!((&job["id"], &job["is_launch_complete"]), (&json!("service"), &json!(false)));
 }
+
+#[test]
+fn recovery_does_not_bring_back_a_retention_that_was_turned_off() {
+    let bank = Bank::start_six_nodes();
+    bank.run_command("job retention 30d").assert_success();
+    bank.roll_back_catalog(|| _ = bank.run_command("job retention off").assert_success());
+    assert_eq!(bank.run_command(RECOVER).assert_success().parse_json()["has_disabled_retention"], true);
+    assert_eq!(bank.run_command("job retention --json").parse_json(), json!({"retention_seconds": null}));
+    assert_eq!(bank.run_command("job retention 1d --json").parse_json(), json!({"retention_seconds": 86_400}));
+}

@@ -203,3 +203,32 @@ fn restored_job_retries_its_failed_programs_and_never_an_unknown_one() {
         assert_eq!(target.read_counts(), json!([60 * PROGRAM_COUNT + 2 * FAILED_COUNT, 0]));
     }
 }
+
+/// `job retry` would take the program for one that has never written.
+#[test]
+fn backup_is_refused_if_its_running_program_has_more_writes_than_its_result_in_the_cluster() {
+    let wait = "def wait(name):\n hop('p')\n add('fee', 'count', 1)\n while True: hop('q')\n";
+    for main in ["wait(name)", "map_parallel(wait, [name])"] {
+        let (source, target) = (Bank::start_with_shards(1), Bank::start_with_shards(2));
+        source.write_program("fee.py", &format!("from meshvm import map_parallel\n{wait}def main(name): {main}"));
+        let run = "run fee.py --job-id fees --detach --max-hops=4000000000 --gas=1000000000000000";
+        source.test.sandbox.write_file("none.jsonl", "");
+        for command in
+            [&format!("{run} --inputs none.jsonl --allow-empty"), "job pause fees", &format!("{run} --input 0")]
+        {
+            source.run_command(command).assert_success();
+        }
+        let earlier_backup = source.create_backup("earlier");
+        source.run_command("job resume fees").assert_success();
+        wait_until("the program has written", TIMEOUT, || Ok(source.run_command("get p fee").code == Some(0))).unwrap();
+        let later_backup = source.create_backup("later");
+
+        target.test.run_client(&["restore", &earlier_backup]).assert_success();
+        for bank in [&source, &target] {
+            bank.run_command("job cancel fees").assert_success();
+            assert_eq!(bank.run_command("job results fees").parse_json()["status"], "cancelled");
+        }
+        target.test.run_client(&["restore", &later_backup, "--overwrite"]).assert_error("a write of it");
+        source.test.run_client(&["restore", &later_backup, "--overwrite"]).assert_success();
+    }
+}

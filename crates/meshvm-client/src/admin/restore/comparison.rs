@@ -8,15 +8,19 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    CatalogResponse, HistoryBlock, HistoryRequest, HistoryResponse, JobEntry, JobNumber, JobPhase, JobRequest,
-    JobResponse, LaunchSelection, OperationRequest, ProgramResult, ProgramState, RequestError, Response,
-    RestoreRequest, ShardId, ShardRequest,
+    CatalogResponse, ChildState, HistoryBlock, HistoryRequest, HistoryResponse, JobEntry, JobNumber, JobPhase,
+    JobRequest, JobResponse, LaunchSelection, OperationRequest, ProgramPath, ProgramResult, ProgramState, RequestError,
+    Response, RestoreRequest, ShardId, ShardRequest, Status, SuspendedState, unpack,
 };
+use meshvm_vm::read_summary;
 use twox_hash::XxHash3_64;
 
 use crate::admin::backup::StoredBackup;
 use crate::records::EXPORT_CONCURRENCY;
 use crate::{Client, ClientError, Result};
+
+/// Above the VM's limit on a state.
+const IMAGE_BYTES_MAX: usize = 128 << 20;
 
 /// What a backup has of one job on one home.
 #[derive(Default)]
@@ -24,6 +28,31 @@ struct ProgramHashes {
     launch_hashes: HashSet<u64>,
     /// By the hash of the program's id.
     outcome_hashes: HashMap<u64, u64>,
+    /// By the same hash, a lower bound on the writes of a running program, which include those of its children.
+    write_counts: HashMap<u64, u64>,
+}
+
+impl ProgramHashes {
+    fn raise_write_count(&mut self, program_id: &str, write_count: u64) {
+        if write_count > 0 {
+            let known_count = self.write_counts.entry(hash_program(program_id, &[])).or_default();
+            *known_count = write_count.max(*known_count);
+        }
+    }
+}
+
+fn count_state_writes(state: &SuspendedState) -> Result<u64> {
+    let image = unpack(&state.packed_image, IMAGE_BYTES_MAX).map_err(|error| ClientError::Backup(error.into()))?;
+    Ok(read_summary(&image).map_err(|error| ClientError::Backup(error.into()))?.usage.write_count)
+}
+
+fn count_child_writes(state: ChildState) -> Result<u64> {
+    match state {
+        ChildState::Suspended(state) => count_state_writes(&state),
+        ChildState::Finished { packed_outcome, .. } => {
+            Ok(ProgramResult { program_id: String::new(), packed_outcome }.unpack_outcome()?.usage.write_count)
+        }
+    }
 }
 
 /// `content` is the input hash, the packed outcome, or empty.
@@ -42,7 +71,7 @@ fn hash_result(result: &ProgramResult, combines: bool) -> Result<u64> {
 }
 
 impl Client {
-    /// Returns the id of a job of which `backup` has a state, a launch or a result that the cluster has not reached.
+    /// Returns the id of a job of which `backup` has a state, a launch, a result or a write that the cluster has not reached.
     pub async fn find_later_job(&self, backup: &impl StoredBackup) -> Result<Option<String>> {
         let jobs = self.list_job_records().await?.into_iter().filter(|job| job.phase < JobPhase::Deleting);
         let jobs: HashMap<_, _> = jobs.map(|job| (job.number, job)).collect();
@@ -55,14 +84,24 @@ impl Client {
                     JobEntry::Catalog(entry) => catalog.push(entry),
                     JobEntry::Program(program, state) if let Some(job) = jobs.get(&program.job) => {
                         let home = self.map().locate_program(program.job, &program.program_id);
-                        let ProgramHashes { launch_hashes, outcome_hashes } =
-                            expected_hashes.entry((program.job, home)).or_default();
-                        launch_hashes.insert(hash_program(&program.program_id, &program.input_hash));
-                        if let ProgramState::Finished { packed_outcome, .. } = state {
-                            let result = ProgramResult { program_id: program.program_id, packed_outcome };
-                            outcome_hashes
-                                .insert(hash_program(&result.program_id, &[]), hash_result(&result, job.combines)?);
+                        let hashes = expected_hashes.entry((program.job, home)).or_default();
+                        hashes.launch_hashes.insert(hash_program(&program.program_id, &program.input_hash));
+                        match state {
+                            ProgramState::Finished { packed_outcome, .. } => {
+                                let result = ProgramResult { program_id: program.program_id, packed_outcome };
+                                let outcome_hash = hash_result(&result, job.combines)?;
+                                hashes.outcome_hashes.insert(hash_program(&result.program_id, &[]), outcome_hash);
+                            }
+                            ProgramState::Suspended { state, .. } => {
+                                hashes.raise_write_count(&program.program_id, count_state_writes(&state)?)
+                            }
+                            _ => {}
                         }
+                    }
+                    JobEntry::Child(job, ProgramPath { root_id, .. }, state) if jobs.contains_key(&job) => {
+                        let hashes =
+                            expected_hashes.entry((job, self.map().locate_program(job, &root_id))).or_default();
+                        hashes.raise_write_count(&root_id, count_child_writes(state)?);
                     }
                     _ => {}
                 }
@@ -172,16 +211,25 @@ impl Client {
     }
 
     async fn has_programs(&self, job: JobNumber, combines: bool, home: ShardId, hashes: ProgramHashes) -> Result<bool> {
-        let ProgramHashes { mut launch_hashes, mut outcome_hashes } = hashes;
+        let ProgramHashes { mut launch_hashes, mut outcome_hashes, mut write_counts } = hashes;
         let (_, progress) =
             self.collect_progress(vec![home], ShardRequest::Jobs(JobRequest::GetJobProgress { job })).await?.remove(0);
         let mut next_index = 0;
-        while !outcome_hashes.is_empty() && next_index < progress.finished_count() {
+        while !(outcome_hashes.is_empty() && write_counts.is_empty()) && next_index < progress.finished_count() {
             for result in self.read_results(home, job, next_index).await? {
                 let expected_hash = outcome_hashes.remove(&hash_program(&result.program_id, &[]));
                 // No restore replaces a result, such as the `unknown` of an earlier backup.
                 if let Some(hash) = expected_hash
                     && hash != hash_result(&result, combines)?
+                {
+                    return Ok(false);
+                }
+                // A retry or an undo would miss the other writes. No retry runs a program whose outcome is unknown.
+                if let Some(write_count) = write_counts.remove(&hash_program(&result.program_id, &[]))
+                    && expected_hash.is_none()
+                    && let outcome = result.unpack_outcome()?
+                    && outcome.status != Status::Unknown
+                    && outcome.usage.write_count < write_count
                 {
                     return Ok(false);
                 }

@@ -135,7 +135,12 @@ impl Client {
             }
             self.refuse_later_backup(backup, &status).await?;
         }
+        let has_running_jobs = !self.list_running_jobs(id).await?.is_empty();
         self.drain_running_jobs(id).await?;
+        // A cancellation may have ended one of those programs before the writes that the backup has of it.
+        if let Some((backup, _)) = backup.filter(|_| has_running_jobs) {
+            self.refuse_later_backup(backup, &status).await?;
+        }
         Ok(RestoreRun { number: status.next_number, scope: RestoreScope::Records })
     }
 
@@ -149,7 +154,7 @@ impl Client {
         };
         if let Some(job_id) = self.find_later_job(backup).await? {
             return Err(ClientError::InvalidArgument(format!(
-                "the cluster lacks job {job_id:?}, or a state, a launch or a result of it, and has had jobs or a \
+                "the cluster lacks job {job_id:?}, or a state, a launch, a result or a write of it, and has had jobs or a \
                  recovery, so it cannot take the jobs of the backup; restore into a new cluster{}",
                 describe_import("repeat none of those jobs")
             )));

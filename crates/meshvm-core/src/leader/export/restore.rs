@@ -181,6 +181,11 @@ pub(crate) fn handle_restore_request(
                     return Err(create_refusal("the cluster has jobs; restore into a new cluster"));
                 }
             }
+            // A shard opens no cut while it loads, and logs no before-images of a loaded history.
+            if run.scope == RestoreScope::RecordsAndJobs && backup != BackupId::EMPTY && run.number > status.run.number
+            {
+                refuse_during_backup(tail)?;
+            }
             // A number below `next_number` is that of a restore which the metadata shard has lost.
             let is_new_number = (status.run.number + 1..=status.next_number).contains(&run.number);
             if run.number < status.run.number || (begins_restore && !is_new_number) {
@@ -340,7 +345,7 @@ fn load_combined_value(
     Ok(())
 }
 
-/// The records of that backup would lack the writes of the programs that a restore loads now.
+/// That backup would get programs or history that a restore loads now, while its records lack their writes.
 fn refuse_during_backup(tail: &Tail) -> Result<(), Failure> {
     if tail.get_cuts().includes_jobs() {
         return Err(Failure::Immediate(create_busy_error("a backup is reading the jobs")));

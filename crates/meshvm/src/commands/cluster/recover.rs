@@ -22,6 +22,8 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const REVOCATION_NOTICE: &str =
     "shard 0 may lack a revocation, so every named token is revoked and must be created again";
+const SETTINGS_NOTICE: &str = "shard 0 may lack the last changes of settings, so the retention of jobs is turned off; set it \
+    again, and check `meshvm location list` and `meshvm feed list`";
 const OPERATION_ID_NOTICE: &str = "shard 0 may lack the ids of operations and jobs, and a command with a lost id would run \
     again and could overwrite later writes; stop all clients that could repeat one, and add --forget-jobs";
 
@@ -73,6 +75,7 @@ struct Report {
     restarted_feed_count: usize,
     has_forgotten_jobs: bool,
     has_forgotten_operations: bool,
+    has_disabled_retention: bool,
     has_revoked_tokens: bool,
 }
 
@@ -117,6 +120,9 @@ impl fmt::Display for Report {
                 "The ids of operations may be lost. A command with such an --operation-id would run again."
             )?;
         }
+        if self.has_disabled_retention {
+            writeln!(formatter, "{SETTINGS_NOTICE}")?;
+        }
         if self.has_revoked_tokens {
             writeln!(formatter, "{REVOCATION_NOTICE}")?;
         }
@@ -144,7 +150,8 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
         let credentials = transport.client.options().credentials.as_ref();
         let catalog_epoch = plan.find_restarted_catalog_epoch();
         let has_revoked_tokens = credentials.is_some() && catalog_epoch.is_some();
-        let lines = lines.chain(catalog_epoch.map(|_| OPERATION_ID_NOTICE.to_owned()));
+        let lines =
+            lines.chain(catalog_epoch.iter().flat_map(|_| [SETTINGS_NOTICE, OPERATION_ID_NOTICE].map(str::to_owned)));
         let lines = lines.chain(has_revoked_tokens.then(|| REVOCATION_NOTICE.to_owned()));
         let own_hash = credentials.map(|credentials| hash_token(&credentials.get_token()));
         let has_named_token = transport.client.map().tokens.valid.iter().any(|token| Some(token.hash) == own_hash);
@@ -180,6 +187,7 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
             restarted_feed_count,
             has_forgotten_jobs,
             has_forgotten_operations: catalog_epoch.is_some(),
+            has_disabled_retention: catalog_epoch.is_some(),
             has_revoked_tokens,
         })?;
         if let Err(error) = transport.client.repeat_purges(&plan.list_restarted_shards()).await {
