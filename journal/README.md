@@ -340,6 +340,9 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1400: a recovery or a restore loses a writer's fence](bugs/B1400-lost-fence-of-a-writer.md)
 - [B1401: a restore stores catalog values without decoding them](bugs/B1401-restore-stores-malformed-catalog-values.md)
 - [B1402: a job counts as complete after the catalog has lost its first call](bugs/B1402-recovered-catalog-lacks-the-first-call.md)
+- [B1403: a recovery brings back a retention that was turned off](bugs/B1403-recovery-reverts-the-retention.md)
+- [B1404: a backup that is open when a restore begins gets that restore's history](bugs/B1404-backup-gets-the-history-of-a-restore.md)
+- [B1405: `restore --overwrite` loads writes that `job retry` then repeats](bugs/B1405-restore-loads-writes-of-a-cancelled-program.md)
 - [B141: an atomic program's budgets apply to each attempt](bugs/B141-budget-per-attempt.md)
 - [B142: A stop on a read cache misses a write that precedes its arrival](bugs/B142-cached-stop-misses-write.md)
 - [B143: a repeated call reported `aborted` after a retry had applied its writes](bugs/B143-call-ignores-retry.md)

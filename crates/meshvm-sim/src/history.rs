@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_client::{BackupCounts, FinishedProgram};
+use meshvm_client::{BackupCounts, BackupHeader, FinishedProgram};
 use meshvm_protocol::{JobEntry, NamedToken, Outcome, Record, StorageUrl};
 use tempfile::TempDir;
 
@@ -109,6 +109,18 @@ pub(crate) struct BackupHistory {
     pub(crate) sent_time: Duration,
     pub(crate) storage: BackupStorage,
     pub(crate) counts: BackupCounts,
+}
+
+impl BackupHistory {
+    pub(crate) fn read_header(&self) -> BackupHeader {
+        let manifest = match &self.storage {
+            BackupStorage::Directory(directory) => {
+                std::fs::read(directory.path().join("backup.json")).expect("the backup has a manifest")
+            }
+            BackupStorage::Url(backup) => backup.get_manifest().to_vec(),
+        };
+        serde_json::from_slice(&manifest).expect("the manifest has a header")
+    }
 }
 
 pub(crate) enum BackupStorage {

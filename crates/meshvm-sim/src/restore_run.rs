@@ -1,18 +1,20 @@
 //! The second run of a seed, which restores the backup of the first into a new cluster with the same faults.
 
-use meshvm_protocol::ShardId;
+use meshvm_protocol::{OLDEST_CLUSTER_VERSION, ShardId};
 
 use crate::faults::Phase;
-use crate::history::History;
+use crate::history::{BackupHistory, History};
 use crate::simulation::Simulation;
 use crate::{Scenario, Target, Violation, checks};
 
 impl Scenario {
     /// Returns the scenario of the new cluster, which usually has another number of shards.
-    pub(crate) fn derive_restore_scenario(&self) -> Self {
+    pub(crate) fn derive_restore_scenario(&self, backup: &BackupHistory) -> Self {
         let data_shard_count = 1 + (self.seed / 13 % 5) as u32;
         let mut scenario = Self { seed: !self.seed, data_shard_count, has_late_requests: false, ..self.clone() };
         (scenario.operations, scenario.move_fault_duration, scenario.outage) = Default::default();
+        // A cluster refuses a backup of a version that it has not activated.
+        scenario.upgrade_time.take_if(|_| backup.read_header().format_version > OLDEST_CLUSTER_VERSION);
         scenario
             .faults
             .retain(|fault| !matches!(fault.target, Target::Replicas(ShardId(shard)) if shard > data_shard_count));

@@ -86,12 +86,11 @@ pub struct Report {
 pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Violation> {
     let (mut report, history, has_rollback) = run_cluster(scenario, is_tracing, |simulation| simulation.run_phases())?;
     // After a rollback without evidence, the backup may contradict what the clients have seen.
-    if history.backup.is_some() && !has_rollback {
+    if let Some(backup) = history.backup.as_ref().filter(|_| !has_rollback) {
         let restore = |simulation: &mut Simulation<'_>| simulation.run_restore(&history);
         let (restore_report, ..) =
-            run_cluster(&scenario.derive_restore_scenario(), is_tracing, restore).map_err(|violation| Violation {
-                description: format!("in the restored cluster, {}", violation.description),
-                ..violation
+            run_cluster(&scenario.derive_restore_scenario(backup), is_tracing, restore).map_err(|violation| {
+                Violation { description: format!("in the restored cluster, {}", violation.description), ..violation }
             })?;
         restore_report
             .counters

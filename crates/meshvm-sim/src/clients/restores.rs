@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, join_all, select};
 use meshvm_client::{BackupCounts, Client, ClientError, RestoreOptions, VerifiedBackup, enforce_retention};
-use meshvm_protocol::{BackupId, CutScope, OperationRequest, RequestError, RestorePhase, RestoreRequest, ShardRequest};
+use meshvm_protocol::{CutScope, OperationRequest, RequestError, RestorePhase, RestoreRequest, ShardRequest};
 use rand::seq::IndexedRandom;
 
 use super::command::{Command, CommandError};
@@ -268,14 +268,7 @@ impl Context {
 }
 
 async fn is_restore_complete(client: &Client, backup: &BackupHistory) -> Result<bool, ClientError> {
-    let manifest = match &backup.storage {
-        BackupStorage::Directory(directory) => {
-            std::fs::read(directory.path().join("backup.json")).expect("the backup has a manifest")
-        }
-        BackupStorage::Url(backup) => backup.get_manifest().to_vec(),
-    };
-    let mut manifest: serde_json::Value = serde_json::from_slice(&manifest).expect("the manifest is JSON");
-    let id: BackupId = serde_json::from_value(manifest["id"].take()).expect("the manifest has an id");
+    let id = backup.read_header().id;
     Ok(client.get_restore_status(id).await?.phase == Some(RestorePhase::Complete)
         && client.find_incomplete_restore(id).await?.is_none())
 }
