@@ -348,6 +348,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B143: a repeated call reported `aborted` after a retry had applied its writes](bugs/B143-call-ignores-retry.md)
 - [B144: a corrupt gzip file stored wrong rows before it failed](bugs/B144-corrupt-gzip-stores-rows.md)
 - [B1440: some plain copies of a dict had no ETag](bugs/B1440-copies-of-dicts-lose-etag.md)
+- [B1441: the iterator of an `OrderedDict` missed a multiple of 8,192 changes](bugs/B1441-ordered-dict-iterator-misses-changes.md)
 - [B145: data rows above the header were skipped as titles](bugs/B145-csv-data-above-header.md)
 - [B146: a second header with other columns was stored as data](bugs/B146-csv-second-header.md)
 - [B1460: the uncommitted files of Spark and unfinished uploads were imported](bugs/B1460-uncommitted-files-of-spark.md)

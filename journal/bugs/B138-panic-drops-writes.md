@@ -7,3 +7,8 @@
 - **Test:** `panic_of_the_vm_fails_its_program_and_keeps_the_writes_before_it`, which asserted the loss before. It fails if a
   panic ends the program as it arrived.
 - **Cost:** None. What that stop printed is still lost.
+
+## The output of that stop
+
+The result now has it too. The machine keeps a stop's output outside the heap until the next stop begins, so the node reads it without touching objects that the panic may have left inconsistent.
+The same test asserts it, and `output_of_a_stop_follows_that_of_its_state_also_after_a_join` checks that nothing appears twice.

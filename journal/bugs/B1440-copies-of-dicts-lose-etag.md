@@ -1,6 +1,6 @@
 # B1440: some plain copies of a dict had no ETag
 
-- **Found by:** a lead of an independent tester, confirmed by the seeded test of copies.
+- **Found by:** an independent tester.
 - **Symptom:** After a later read of the key, `put` accepted a stale `dict({...}, **record)`, `other.update(**record)`, `record | OrderedDict(...)` or `{} | Subclass(record)`, although the manual names `dict`, `dict.update` and `|` as plain copies.
 - **Cause:** `**` passes entries and not their dict, and the library's operators assign one key at a time.
 - **Fix:** In VM version 2, a call of `dict` or `dict.update` with `**` merges the ETags of that dict. The return of each library function that implements `|`, `dict` or `copy` merges those of its parameters (`machine/copies.rs`).

@@ -26,3 +26,6 @@ source. It was not kept. An exact answer needs the operands of each merge, and s
 ## Final resolution
 
 A contract: `Store` no longer tracks values, and never raises `ConflictError`. Test: `test_store_raises_no_conflict_error_for_an_old_copy_after_an_own_write`. The tests that are named above have been replaced.
+
+That difference is now an open bug, and the test, renamed to `test_store_raises_conflict_error_for_an_old_copy_after_an_own_write`, is expected to fail. Tracking only the object that `get` has returned would raise
+false errors, because `Store` cannot see the `clear()` or the `update` with a later read that makes it current on a cluster. `meshvm run --dry-run` uses the VM, and raises the error.

@@ -54,3 +54,40 @@ def test_store_gives_the_result_of_a_cluster(tmp_path: Path, body: str, expected
     result = Store({"p": {"k": {"a": 1, "b": 2, "c": 3}}}).run(tmp_path / "program.py")
     assert (result.error["type"] if result.error else result.value) == expected
     assert sys.modules["calendar"] is calendar
+
+
+@pytest.mark.parametrize(
+    ("top_level", "statements", "expected", "write_count"),
+    [
+        ("print('once')", "import plugin", ["plugin", "shop", "plugin again"], 0),
+        ("print('once')", "import shop, plugin", ["shop", "plugin", "plugin again"], 0),
+        ("print('once'); hop('p'); registry.NAMES += [get('k')]", "pass", [1], 0),
+        ("print('once'); hop('p'); put('k', 2)", "pass", "UnsupportedError", 1),
+        ("print('once'); hop('p'); get('k')", "put('k', 2)", "UnsupportedError", 1),
+    ],
+)
+def test_child_gets_the_globals_of_the_top_levels_as_on_a_cluster(
+    tmp_path: Path, top_level: str, statements: str, expected: object, write_count: int
+) -> None:
+    (tmp_path / "registry.py").write_text("NAMES = []")
+    (tmp_path / "shop.py").write_text("from registry import NAMES\nNAMES += ['shop']")
+    (tmp_path / "plugin.py").write_text(
+        "from registry import NAMES\nNAMES += ['plugin']\nimport shop\nNAMES += ['plugin again']"
+    )
+    source = f"""
+import registry
+from meshvm import get, hop, map_parallel, put
+{top_level}
+def list_names(item):
+    return registry.NAMES
+def main(request):
+    {statements}
+    try:
+        return map_parallel(list_names, [1, 2], return_exceptions=True)[1]
+    except BaseException:
+        return "caught"
+"""
+    (tmp_path / "program.py").write_text(source)
+    result = Store({"p": {"k": 1}}).run(tmp_path / "program.py")
+    assert (result.error["type"] if result.error else result.value) == expected
+    assert (result.output, result.write_count) == ("once\n", write_count)

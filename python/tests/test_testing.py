@@ -107,7 +107,8 @@ def test_program_file_gets_fresh_globals(tmp_path: Path) -> None:
         store.run(tmp_path / "missing.py")
 
 
-def test_store_raises_no_conflict_error_for_an_old_copy_after_an_own_write() -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CPython cannot mark the copies of a record")
+def test_store_raises_conflict_error_for_an_old_copy_after_an_own_write() -> None:
     def main(request: Any) -> str:
         hop("a")
         parcel = get("key")
@@ -120,8 +121,8 @@ def test_store_raises_no_conflict_error_for_an_old_copy_after_an_own_write() -> 
         return "written"
 
     store = Store({"a": {"key": {"count": 0}}})
-    assert store.run(main).value == "written"
-    assert store.to_dict() == {"a": {"key": {"count": 0}}}
+    assert store.run(main).value == "conflict"
+    assert store.to_dict() == {"a": {"key": {"count": 0, "status": "delivered"}}}
 
 
 def test_add_accepts_a_field_name_from_a_record_and_an_int_subclass() -> None:

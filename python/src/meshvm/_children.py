@@ -2,7 +2,6 @@
 
 import json
 import sys
-import traceback
 from collections.abc import Callable, Iterable
 from typing import Any, Literal, TypeVar, overload
 
@@ -11,9 +10,11 @@ from meshvm._program import (
     RESULT_BYTES_MAX,
     Execution,
     HopsExhausted,
+    UnsupportedError,
     current_execution,
     encode_value,
     get_execution,
+    is_at_top_level,
 )
 
 CHILD_COUNT_MAX = 100_000
@@ -71,22 +72,17 @@ def _encode_items(items: list[Any]) -> list[str]:
     return texts
 
 
-def _is_in_import() -> bool:
-    """Return whether the current program is running the top level of a module that it imports."""
-    for frame, _ in traceback.walk_stack(None):
-        if frame.f_globals.get("__name__") == "meshvm.testing":
-            break
-        if frame.f_code.co_name == "<module>":
-            return True
-    return False
-
-
 def _check_call(parent: Execution, function: Callable[[Any], Any]) -> None:
     if parent.is_atomic:
         raise RuntimeError("map_parallel() cannot be used in an @atomic program; use a loop, or remove @atomic")
-    if parent.load_function is None or _is_in_import():
+    if parent.load_function is None or is_at_top_level():
         raise RuntimeError(
             "map_parallel() cannot be called at the top level, which each child runs again; call it from main"
+        )
+    if parent.has_top_level_write:
+        parent.refuse(
+            "map_parallel() cannot be called after a top level has written a record, because each child runs that "
+            "top level again; move the write into main"
         )
     if find_definition(function) is None:
         raise TypeError(
@@ -105,6 +101,7 @@ def _run_child(
     """Return the ended child, its value or its `ChildError`, and the size of that."""
     hop_budget = parent.max_hops - parent.hop_count
     child = Execution(parent.partitions, hop_budget, parent.parameter_text, depth=parent.depth + 1)
+    child.imports, child.top_level_reads = parent.imports.copy(), parent.top_level_reads.copy()
     token = current_execution.set(child)
     try:
         assert parent.load_function is not None
@@ -112,7 +109,10 @@ def _run_child(
             child.load_function = parent.load_function
             text = encode_value(child_function(json.loads(item_text)))
         return child, json.loads(text), measure_document(text, RESULT_BYTES_MAX)
-    except (Exception, SystemExit, GeneratorExit, HopsExhausted) as exception:
+    except (Exception, SystemExit, GeneratorExit, HopsExhausted, UnsupportedError) as exception:
+        if child.load_function is None:
+            # A loop would not have run the top levels again.
+            child.fatal_error = exception
         error = ChildError(index, type(exception).__name__, str(exception))
         return child, error, len((error.type + error.message).encode())
     finally:
@@ -147,6 +147,8 @@ def map_parallel(function: Callable[[Any], Any], items: Iterable[Any], return_ex
             message = f"child {index} of {len(endings)}: {child.exhaustion}"
             parent.exhaustion = HopsExhausted(message, child.exhaustion.limit)
             raise parent.exhaustion
+        if child.fatal_error is not None:
+            parent.refuse(f"child {index} of {len(endings)}: {child.fatal_error}")
     results = [result for _, result, _ in endings]
     for result in results:
         if isinstance(result, ChildError) and not return_exceptions:

@@ -4,12 +4,13 @@ On a cluster the VM implements them. Here they act on the in-memory store of the
 """
 
 import json
+import traceback
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractContextManager
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 from meshvm._document import measure_document
 
@@ -38,6 +39,20 @@ class HopsExhausted(BaseException):
         self.limit = limit
 
 
+class UnsupportedError(BaseException):
+    """Ends a program whose children would not give the result of a loop."""
+
+
+def is_at_top_level() -> bool:
+    """Return whether the current program is running the top level of one of its files."""
+    for frame, _ in traceback.walk_stack(None):
+        if frame.f_globals.get("__name__") == "meshvm.testing":
+            break
+        if frame.f_code.co_name == "<module>":
+            return True
+    return False
+
+
 @dataclass
 class Execution:
     """The state of one program that runs in memory."""
@@ -59,6 +74,16 @@ class Execution:
     """The number of ancestors."""
     load_function: Callable[[Callable[[Any], Any]], AbstractContextManager[Callable[[Any], Any]]] | None = None
     """Gives a child its function, with fresh globals if the program is a file. `None` while a top level runs."""
+    fatal_error: BaseException | None = None
+    """An error other than `exhaustion` that no `except` can catch."""
+    imports: list[str] = field(default_factory=list)
+    """The program's modules, in the order in which their imports have begun."""
+    top_level_reads: list[tuple[str, str | None]] = field(default_factory=list)
+    has_top_level_write: bool = False
+
+    def refuse(self, message: str) -> NoReturn:
+        self.fatal_error = UnsupportedError(message)
+        raise self.fatal_error
 
     @cached_property
     def parameters(self) -> Any:
@@ -79,6 +104,12 @@ class Execution:
 
     def count_writes(self, value_sizes: Mapping[str, int]) -> None:
         """Count a write of each key, unless the stop would exceed its limit."""
+        if is_at_top_level():
+            if self.depth > 0:
+                self.refuse(
+                    "a top level cannot write a record in a child of map_parallel(); move the write into a function"
+                )
+            self.has_top_level_write = True
         byte_count = sum(len(key.encode()) + size + WRITE_OVERHEAD_BYTES for key, size in value_sizes.items())
         if self.written_bytes + byte_count > STOP_WRITE_BYTES_MAX:
             raise ValueError(f"the writes of one stop exceed the limit of {STOP_WRITE_BYTES_MAX} bytes")
@@ -94,7 +125,10 @@ class Execution:
         self.write_count += len(value_sizes)
 
     def read_record(self, key: str) -> Any:
-        return json.loads(self.get_records().get(key, "null"))
+        text = self.get_records().get(key)
+        if is_at_top_level():
+            self.top_level_reads.append((key, text))
+        return json.loads(text or "null")
 
 
 current_execution: ContextVar[Execution] = ContextVar("meshvm_execution")
@@ -104,9 +138,9 @@ def get_execution() -> Execution:
     execution = current_execution.get(None)
     if execution is None:
         raise RuntimeError("no meshvm program is running: use meshvm.testing.Store.run or meshvm.Client.launch")
-    if execution.exhaustion:
-        # `except` and `finally` blocks must not act after the budget has run out.
-        raise execution.exhaustion
+    if (error := execution.exhaustion or execution.fatal_error) is not None:
+        # `except` and `finally` blocks must not act after the program has ended.
+        raise error
     return execution
 
 

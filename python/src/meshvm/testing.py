@@ -27,6 +27,7 @@ from meshvm._program import (
     ConflictError,
     Execution,
     HopsExhausted,
+    UnsupportedError,
     current_execution,
     encode_value,
 )
@@ -127,7 +128,7 @@ class Store:
                 result_text = encode_value(main(*arguments))
                 measure_document(result_text, RESULT_BYTES_MAX)
                 value = json.loads(result_text)
-        except (Exception, SystemExit, GeneratorExit, HopsExhausted) as exception:
+        except (Exception, SystemExit, GeneratorExit, HopsExhausted, UnsupportedError) as exception:
             # A cluster refuses an invalid file before launch, so that is not a result.
             if isinstance(exception, SyntaxError) and exception.filename:
                 raise
@@ -135,6 +136,7 @@ class Store:
         finally:
             current_execution.reset(token)
 
+        failure = failure if execution.fatal_error is None else execution.fatal_error
         status: Status = "hops_exhausted" if execution.exhaustion else "completed" if failure is None else "failed"
         failure = execution.exhaustion or failure
         if failure is not None and backup is not None:
@@ -156,16 +158,39 @@ class Store:
 
 @contextmanager
 def _reload_function(program: str | os.PathLike[str], function: Callable[[Any], Any]) -> Iterator[Callable[[Any], Any]]:
-    """Run the top level of `program` again for a child, and yield the new definition of `function`."""
+    """Run the top levels that the parent has run again for a child, and yield the new definition of `function`."""
     definition = find_definition(function)
     assert definition is not None
-    parent_module = sys.modules[MAIN_MODULE_NAME]
+    parent_module, child = sys.modules[MAIN_MODULE_NAME], current_execution.get()
+    imports, expected_reads = [name for name in child.imports if name in sys.modules], child.top_level_reads
+    child.top_level_reads = []
     try:
         with _isolate_modules(Path(program).resolve()) as namespace:
-            namespace.update(runpy.run_path(os.fspath(program), BUILTINS, MAIN_MODULE_NAME))
+            with redirect_stdout(io.StringIO()):
+                namespace.update(runpy.run_path(os.fspath(program), BUILTINS, MAIN_MODULE_NAME))
+                for name in imports:
+                    importlib.import_module(name)
+            if child.top_level_reads != expected_reads:
+                child.refuse(
+                    "a record that a top level reads has changed since the parent read it; "
+                    "read the record in main, and pass its value in each item"
+                )
+            child.partition = None
             yield getattr(importlib.import_module(definition[0]), definition[1])
     finally:
         sys.modules[MAIN_MODULE_NAME] = parent_module
+
+
+class _ImportRecorder:
+    """A finder that finds nothing, and adds the modules within `packages` to the imports of the current program."""
+
+    def __init__(self, packages: set[str]) -> None:
+        self._packages = packages
+
+    def find_spec(self, name: str, path: object = None, target: object = None, /) -> None:
+        execution = current_execution.get(None)
+        if execution is not None and name.partition(".")[0] in self._packages and name not in execution.imports:
+            execution.imports.append(name)
 
 
 @contextmanager
@@ -194,6 +219,7 @@ def _isolate_modules(program_path: Path | None) -> Iterator[dict[str, Any]]:
 
     callers_modules = remove_own_modules()
     sys.path.insert(0, str(directory))
+    sys.meta_path.insert(0, recorder := _ImportRecorder(packages))
     main_module = sys.modules[MAIN_MODULE_NAME] = ModuleType(MAIN_MODULE_NAME)
     try:
         yield vars(main_module)
@@ -201,6 +227,7 @@ def _isolate_modules(program_path: Path | None) -> Iterator[dict[str, Any]]:
         remove_own_modules()
         sys.modules.pop(MAIN_MODULE_NAME, None)
         sys.path.remove(str(directory))
+        sys.meta_path.remove(recorder)
         sys.modules.update(callers_modules)
 
 

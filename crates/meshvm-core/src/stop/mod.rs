@@ -18,7 +18,7 @@ mod trace;
 use std::ops::Range;
 
 use bytes::Bytes;
-use meshvm_protocol::{INPUT_BYTES_MAX, Usage, get_vm_version, unpack};
+use meshvm_protocol::{INPUT_BYTES_MAX, get_vm_version, unpack};
 use meshvm_vm::{Host, InputPart, Interruption, Machine, MissingInput, State, Step, read_summary};
 
 pub(crate) use self::attempt::Attempt;
@@ -27,6 +27,7 @@ pub(crate) use self::host::scan_partition;
 pub(crate) use self::locking_host::AccessTracker;
 use self::locking_host::{LockView, LockingHost};
 pub(crate) use self::modules::{LoadedJob, ModuleCache};
+pub(crate) use self::panics::VmPanic;
 pub use self::panics::install_panic_hook;
 use self::panics::{GuardedHost, catch_vm_panic};
 pub(crate) use self::predicted_parts::PredictedParts;
@@ -240,19 +241,22 @@ impl RunLimits {
     }
 }
 
-/// Returns `None` if the run was interrupted or lacks input, and for a panic its message and the usage up to it.
+/// Returns `None` if the run was interrupted or lacks input.
 #[inline]
 pub(super) fn run_machine(
     machine: &mut Machine,
     host: &mut impl Host,
     limits: RunLimits,
-) -> Result<Option<Ending>, (String, Usage)> {
+) -> Result<Option<Ending>, VmPanic> {
     let step = catch_vm_panic(|| {
         let step = machine.run_until_interrupted(&mut GuardedHost(host), limits.slice_gas, limits.interruption);
         assert!(!limits.injects_panic, "injected by vm_panic_partition");
         step
     });
-    let step = step.map_err(|message| (message, std::mem::replace(machine, Machine::new()).get_usage()))?;
+    let step = step.map_err(|message| {
+        let machine = std::mem::replace(machine, Machine::new());
+        VmPanic { message, usage: machine.get_usage(), stop_output: machine.get_stop_output().to_owned() }
+    })?;
     Ok(match step.filter(|_| machine.get_missing_input().is_none()) {
         Some(Step::Hopped(state)) => Some(Ending::Hopped(state)),
         Some(Step::Finished(outcome)) => Some(Ending::Finished(outcome)),

@@ -4,11 +4,18 @@ use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
 
 use meshvm_document::panics::{get_panic_message, is_in_conversion};
-use meshvm_vm::{Host, RecordVisitor};
+use meshvm_vm::{Host, RecordVisitor, Usage};
 
 thread_local! {
     /// A panic leaves it as it was at the panic's origin.
     static IS_IN_VM: Cell<bool> = const { Cell::new(false) };
+}
+
+/// How far a stop has come before the VM has panicked.
+pub(crate) struct VmPanic {
+    pub message: String,
+    pub usage: Usage,
+    pub stop_output: String,
 }
 
 /// Makes every panic abort the process, on any thread, unless it is in the VM or in the conversion of a request's data.

@@ -3,14 +3,14 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use meshvm_protocol::{ShardId, Usage};
+use meshvm_protocol::ShardId;
 use meshvm_vm::{Host, Interruption, MissingInput, RecordVisitor};
 use rangemap::RangeSet;
 
 use super::host::StopHost;
 use super::locking_host::{AccessTracker, LockView, LockingHost};
 use super::prepared::Ending;
-use super::{RunLimits, RunningStop, run_machine};
+use super::{RunLimits, RunningStop, VmPanic, run_machine};
 use crate::config::Config;
 use crate::flow::TaskId;
 use crate::locks::{Access, Footprint};
@@ -80,12 +80,11 @@ pub(crate) struct StopRun {
     pub running_us: Option<u64>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly every run ends with the large variant")]
 pub(crate) enum RunEnd {
     Ended(Ending),
     MissingInput(MissingInput),
     Interrupted,
-    Panicked((String, Usage)),
+    Panicked(VmPanic),
 }
 
 impl RunEnd {

@@ -166,6 +166,21 @@ fn lost_attempt_takes_nothing_from_the_budgets_and_the_last_attempt_keeps_its_ou
 }
 
 #[test]
+#[should_panic(expected = "the output has reads from before and after one commit")]
+fn output_of_a_lost_attempt_has_consistent_reads() {
+    let mut cluster = Cluster::initialize(3, Config::default());
+    let hop_to_other = format!("hop({:?})", cluster.find_partition(ShardId(3)));
+    cluster.launch_holder(1, "", &format!("hop(data)\nput('first', 1)\n{hop_to_other}\nput('second', 1)"));
+    // The holder wounds this program, and commits, during these hops.
+    let delay = format!("{LONG_STOP}\nfor _ in range(100): hop(home); {hop_to_other}");
+    let body = format!("hop(data)\nprint(get('first'))\n{delay}\nprint(get('second'))");
+    cluster.launch_job_with_limits(HOME, 2, 1, "@atomic", &body, (Budget::default(), NonZeroU32::new(1)));
+    cluster.run_until(|cluster| cluster.sum_counter("tasks_started") == 2, |_, _, _| true);
+    cluster.finish_programs(2);
+    assert_ne!(cluster.read_outcome(2).output, "None\n1\n", "the output has reads from before and after one commit");
+}
+
+#[test]
 fn waiters_claim_only_a_part_of_many_locked_keys() {
     let mut cluster = Cluster::initialize(2, Config { slice_gas: 1_900_000, ..Config::default() });
     let write_keys = "for index in range(4000): put(str(index), 1)";

@@ -47,6 +47,10 @@ pub(crate) struct Stop {
     pub written_name_bytes: usize,
     /// What this stop printed.
     pub output: String,
+    /// The length of the beginning of `output` that the children of a join have printed.
+    pub child_output_bytes: usize,
+    /// Whether the heap has `output` too.
+    pub is_output_saved: bool,
     /// The length of what all stops printed, before truncation.
     pub output_bytes: usize,
     pub read_set: ReadSet,

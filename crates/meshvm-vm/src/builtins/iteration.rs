@@ -95,8 +95,7 @@ fn new_reversed(heap: &mut Heap, &[sequence, ..]: &Arguments) -> Result<Value> {
         }
         Kind::Dict | Kind::DictKeys | Kind::DictValues | Kind::DictItems => {
             let end = Value::from_usize(heap.get_entry_block(sequence)?.length / 2);
-            let version = heap.get_dict_version(sequence)?;
-            heap.new_iterator(IteratorMode::ReversedTable, sequence, end, version)
+            heap.new_table_iterator(IteratorMode::ReversedTable, sequence, end)
         }
         _ => Err(exception!(TypeError, "'{}' object is not reversible", heap.get_type_name(sequence))),
     }

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use either::Either;
 
 use super::OBJECT_TYPE;
+use super::slots::SLOT;
 use crate::fault::{Result, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::native::get_builtin_value;
@@ -113,6 +114,7 @@ impl Heap {
         if start != Value::NONE {
             owners.find(|owner| *owner == start);
         }
+        let mut searched_classes = smallvec::SmallVec::<[Value; 4]>::new();
         for owner in owners {
             let member = match owner.kind() {
                 Kind::Class => self.find_own_member(owner, name)?.map(|(_, value)| Member::Defined(value)),
@@ -122,8 +124,12 @@ impl Heap {
                 Kind::ExceptionClass => self.find_builtin_member(get_builtin_value("BaseException"), name)?,
                 _ => self.find_builtin_member(owner, name)?,
             };
-            if member.is_some() {
-                return Ok(member);
+            match member {
+                Some(Member::Defined(value)) if value != SLOT && self.is_hidden_by_slot(&searched_classes, name)? => {
+                    return Ok(None);
+                }
+                Some(_) => return Ok(member),
+                None => searched_classes.extend(Some(owner).filter(|owner| owner.has_tag(Kind::Class))),
             }
         }
         Ok(None)

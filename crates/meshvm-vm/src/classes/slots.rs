@@ -43,6 +43,20 @@ impl Heap {
         Ok(None)
     }
 
+    /// Whether one of `classes` declares the slot `name`. That has no member if no base had one when its class was created.
+    pub(super) fn is_hidden_by_slot(&self, classes: &[Value], name: &[u8]) -> Result<bool> {
+        let may_be_slot = self.symbols.runtime.slot_descriptor_getter.is_some() && !name.ends_with(b"__");
+        for class in classes.iter().filter(|_| may_be_slot && self.vm_version >= 2) {
+            let Some((_, slots)) = self.find_own_member(*class, b"<own slots>")? else { continue };
+            let slots = self.read(slots.to_block())?;
+            self.charge(slots.len())?;
+            if slots.iter().any(|slot| self.try_read_span(self.unwrap_instance(*slot).to_span()) == Some(name)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The dict that holds the slots of `object`.
     pub(super) fn open_slots(&mut self, object: Value) -> Result<Option<Value>> {
         let block = object.to_block();

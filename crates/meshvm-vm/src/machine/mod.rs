@@ -126,6 +126,7 @@ impl Machine {
         }
         frames.clear();
         stop.output.clear();
+        (stop.child_output_bytes, stop.is_output_saved) = (0, false);
         stop.read_set.clear();
         (stop.written_bytes, stop.written_name_bytes) = (0, 0);
         self.interpreter.packer.reset();
@@ -255,6 +256,12 @@ impl Machine {
     /// What the program has consumed so far. Meaningful unless it has finished.
     pub fn get_usage(&self) -> Usage {
         if self.interpreter.frames.is_empty() { self.final_usage } else { self.interpreter.get_usage() }
+    }
+
+    /// What the current stop has printed, which follows [`read_output`] of its state. It is valid even after a panic.
+    pub fn get_stop_output(&self) -> &str {
+        let stop = &self.interpreter.stop;
+        stop.output.get(stop.child_output_bytes..).unwrap_or_default()
     }
 
     /// The size of the buffers that this machine owns.

@@ -184,7 +184,7 @@ impl Interpreter {
         if !self.stop.output.is_empty() {
             let text = self.heap.new_str(&self.stop.output)?;
             self.stack[OUTPUT_SLOT] = self.heap.new_tuple(&[text, self.stack[OUTPUT_SLOT]])?;
-            self.stop.output.clear();
+            self.stop.is_output_saved = true;
         }
         Ok(())
     }

@@ -152,7 +152,8 @@ impl Interpreter {
         // The output of earlier stops is a linked list of (text, earlier output).
         let read_link = |link: Value| self.heap.try_read_fields::<2>(link).filter(|_| link.has_tag(Kind::Tuple));
         let links = std::iter::successors(read_link(self.stack[OUTPUT_SLOT]), |[_, earlier]| read_link(*earlier));
-        let (mut parts, mut length) = (vec![self.stop.output.as_bytes()], 0);
+        let unsaved_output = if self.stop.is_output_saved { "" } else { &self.stop.output };
+        let (mut parts, mut length) = (vec![unsaved_output.as_bytes()], 0);
         for [text, _] in links {
             let part = self.heap.get_bytes(text).unwrap_or_default();
             length += part.len().max(1);

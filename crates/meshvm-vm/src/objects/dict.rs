@@ -174,6 +174,9 @@ impl Heap {
     fn set_counts(&mut self, dict: Value, length: usize, used_count: usize) -> Result<()> {
         let previous = self.read_fields::<1>(dict)?[COUNTS_FIELD].to_small_int().unwrap_or_default() as usize;
         let modification_count = ((previous >> (2 * COUNT_BITS)) + 1) & MODIFICATION_COUNT_MASK;
+        if modification_count == 0 && self.find_iteration_token(dict).is_some() {
+            self.set_iteration_token(dict, None)?;
+        }
         let counts = (modification_count << COUNT_BITS | used_count) << COUNT_BITS | length;
         self.store_field(dict, COUNTS_FIELD, Value::from_usize(counts | (previous & ORDERED_FLAG)))
     }

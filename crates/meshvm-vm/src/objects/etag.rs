@@ -5,7 +5,8 @@
 //! that with an `ETag` if the value survives. An `ETag` among the old objects therefore belongs to an earlier stop.
 //!
 //! The third field of a dict or list holds zero, its index, one ETag, or a `Storage` of `[index or zero, ETags..]`. The
-//! index is a hash index, or the tuple of the keys of a packed dict.
+//! index is a hash index, or the tuple of the keys of a packed dict. That `Storage` can end with an iteration token, which
+//! [`Heap::open_iteration_token`] explains.
 
 use bytemuck::{Pod, Zeroable};
 use smallvec::SmallVec;
@@ -78,18 +79,54 @@ impl Heap {
     }
 
     fn store_metadata(&mut self, container: Value, index: Value, etags: &[Value]) -> Result<()> {
-        let metadata = match *etags {
-            [] => index,
-            [etag] if index == Value::ZERO => etag,
-            _ => self.new_object(Kind::Storage, &[index].iter().chain(etags).copied().collect::<ETags>())?,
+        self.store_metadata_parts(container, index, etags, self.find_iteration_token(container))
+    }
+
+    fn store_metadata_parts(
+        &mut self,
+        container: Value,
+        index: Value,
+        etags: &[Value],
+        token: Option<Value>,
+    ) -> Result<()> {
+        let metadata = match (etags, token) {
+            ([], None) => index,
+            (&[etag], None) if index == Value::ZERO => etag,
+            _ => {
+                self.new_object(Kind::Storage, &[index].iter().chain(etags).copied().chain(token).collect::<ETags>())?
+            }
         };
         self.store_field(container, METADATA_FIELD, metadata)
+    }
+
+    #[inline]
+    pub(super) fn find_iteration_token(&self, dict: Value) -> Option<Value> {
+        let [_, _, metadata] = self.try_read_fields(dict).filter(|[_, _, metadata]| metadata.has_tag(Kind::Storage))?;
+        self.words.get(metadata.to_block().to_range())?.last().copied().filter(|last| last.has_tag(Kind::Cell))
+    }
+
+    pub(super) fn set_iteration_token(&mut self, dict: Value, token: Option<Value>) -> Result<()> {
+        let [_, _, metadata] = self.read_fields(dict)?;
+        self.store_metadata_parts(dict, self.get_key_index(metadata)?, &self.unpack_etags(metadata)?, token)
+    }
+
+    /// Returns the object that the ordered `dict` shares with its iterators. The dict drops it whenever its modification count
+    /// wraps, so an iterator cannot take a later version for its own.
+    pub(super) fn open_iteration_token(&mut self, dict: Value) -> Result<Value> {
+        if let Some(token) = self.find_iteration_token(dict) {
+            return Ok(token);
+        }
+        let token = self.new_object(Kind::Cell, &[Value::NONE])?;
+        self.set_iteration_token(dict, Some(token)).map(|()| token)
     }
 
     pub(crate) fn unpack_etags(&self, metadata: Value) -> Result<ETags> {
         Ok(match metadata.kind() {
             Kind::RecordSource | Kind::ETag => ETags::from_slice(&[metadata]),
-            Kind::Storage => self.read(metadata.to_block())?.iter().skip(1).take(ETAG_COUNT_MAX).copied().collect(),
+            Kind::Storage => {
+                let fields = self.read(metadata.to_block())?.iter().skip(1).take(ETAG_COUNT_MAX);
+                fields.copied().take_while(|field| !field.has_tag(Kind::Cell)).collect()
+            }
             _ => ETags::new(),
         })
     }

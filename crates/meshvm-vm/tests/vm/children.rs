@@ -110,6 +110,19 @@ fn usage_and_output_include_all_children() {
 }
 
 #[test]
+fn output_of_a_stop_follows_that_of_its_state_also_after_a_join() {
+    let mut runner = create_runner(" print(1); map_parallel(execute, [[['print', 2]]]); print(3); hop('a'); print(4)");
+    runner.start("null");
+    let (Runner { mut machine, module, budget, .. }, mut outputs) = (runner, Vec::new());
+    let outcome = machine.run_tree(&module, budget, &mut |machine, _| {
+        let step = machine.run(&mut BTreeMap::new(), u64::MAX);
+        outputs.push(machine.get_stop_output().to_owned());
+        Ok::<_, StateError>(step)
+    });
+    assert_eq!([outputs.concat(), outcome.unwrap().output], ["1\n2\n3\n4\n"; 2]);
+}
+
+#[test]
 fn exhausted_child_ends_the_program_and_cannot_be_caught() {
     let body = "
     try:

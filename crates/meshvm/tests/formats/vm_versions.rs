@@ -34,6 +34,7 @@ fn program_keeps_the_vm_version_that_was_active_at_its_start() {
     cluster.sandbox.write_file("sort.py", SOURCE);
     let read_value = |command: &str| cluster.run_client(command).assert_success().parse_json()["value"].clone();
     assert_eq!(read_value("run sort.py --input false --job-id before"), false);
+    assert_eq!(read_value("run sort.py --input false --dry-run"), false);
     cluster.run_client("run sort.py --input true --job-id during --max-hops 10000000 --detach").assert_success();
     let has_started = || Ok(cluster.run_client("get gate has_started").stdout.contains("true"));
     wait_until("the program has started", TIMEOUT, has_started).unwrap();
@@ -43,4 +44,5 @@ fn program_keeps_the_vm_version_that_was_active_at_its_start() {
     cluster.run_client("import gate.jsonl").assert_success();
     assert_eq!(read_value("job results during"), false);
     assert_eq!(read_value("run sort.py --input false --job-id after"), true);
+    assert_eq!(read_value("run sort.py --input false --dry-run"), true);
 }

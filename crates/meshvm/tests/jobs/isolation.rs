@@ -87,8 +87,9 @@ def main(request):
 fn panic_of_the_vm_fails_its_program_and_keeps_the_writes_before_it() {
     let node_arguments = vec!["--vm-panic-partition=second".to_owned()];
     let cluster = TestCluster::start(ClusterOptions { node_arguments, ..ClusterOptions::new(3) });
-    let source = "from meshvm import hop, put\ndef main(request):\n    for name in request:\n        hop(name)\n        put('key', 1)";
+    let source = "from meshvm import hop, put\ndef main(request):\n    for name in request:\n        hop(name)\n        put('key', 1); print(name)";
     let result = run_program(&cluster, source, &json!(["first", "second", "third"]));
+    assert_eq!(result["output"], "first\nsecond\n");
     assert_eq!((&result["status"], &result["error"]["type"]), (&json!("failed"), &json!("InternalError")), "{result}");
     assert_eq!(run_program(&cluster, source, &json!(["fourth"]))["status"], "completed");
     let records = cluster.run_client(&["export"]).assert_success().parse_json_lines();

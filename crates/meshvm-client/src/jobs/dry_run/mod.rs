@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use meshvm_protocol::{
-    AttemptSummary, Budget, INPUT_BYTES_MAX, JobDefinition, Launch, Outcome, Record, RecordQuery, unpack,
+    AttemptSummary, Budget, INPUT_BYTES_MAX, INSTALLED_CLUSTER_VERSION, JobDefinition, Launch, OLDEST_CLUSTER_VERSION,
+    Outcome, Record, RecordQuery, get_vm_version, unpack,
 };
 use meshvm_vm::{Host, Machine, Module, RecordVisitor, StateError, Step};
 use tokio::runtime::Handle;
@@ -45,11 +46,14 @@ impl Client {
         let (mut combiner, mut counts) = (Combiner::load(definition)?, ResultCounts::default());
         let (sender, mut batches) = TaskStream::new();
         batches.spawn(async move {
+            let is_upgraded = client.is_version_active(INSTALLED_CLUSTER_VERSION).await?;
+            let vm_version =
+                get_vm_version(if is_upgraded { INSTALLED_CLUSTER_VERSION } else { OLDEST_CLUSTER_VERSION });
             let mut chunks = inputs.into_launches(&client);
             while let Some(launches) = chunks.next().await? {
                 let runs = stream::iter(launches).map(|launch| {
                     let (client, module, large_programs) = (client.clone(), module.clone(), large_programs.clone());
-                    run_blocking(move || run_program(&client, &module, budget, launch, &large_programs))
+                    run_blocking(move || run_program(&client, &module, budget, vm_version, launch, &large_programs))
                 });
                 let mut runs = runs.buffered(CONCURRENT_PROGRAM_COUNT);
                 while let Some(batch) = runs.next().await {
@@ -93,12 +97,13 @@ fn run_program(
     client: &Client,
     module: &Arc<Module>,
     budget: Budget,
+    vm_version: u32,
     launch: Launch,
     large_programs: &Semaphore,
 ) -> Result<ResultBatch> {
     let input = unpack(&launch.packed_input, INPUT_BYTES_MAX).map_err(create_argument_error)?;
     let (mut machine, mut writes, mut permit) = (Machine::new(), BTreeMap::<String, Writes>::new(), None);
-    machine.start(module, budget, input)?;
+    machine.start_with_version(module, budget, input, vm_version)?;
     let outcome = machine.run_tree(module, budget, &mut |machine, partition| {
         let (writes, read_ahead) = (writes.entry(partition.to_owned()).or_default(), &mut ReadAhead::default());
         let mut host = OverlayHost { client, partition, writes, read_ahead, failure: None };

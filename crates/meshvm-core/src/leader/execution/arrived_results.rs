@@ -18,7 +18,7 @@ use crate::leader::children::propose_child_result;
 use crate::leader::custody::{Arrival, ArrivalCause, propose_result};
 use crate::leader::tail::Inbound;
 use crate::state::{Shard, split_trace};
-use crate::stop::{Ending, LoadedJob, RunEnd, RunningStop, StopMode, Tracer};
+use crate::stop::{Ending, LoadedJob, RunEnd, RunningStop, StopMode, Tracer, VmPanic};
 use crate::store::{Memtable, keys};
 use crate::token::TransferKind;
 
@@ -149,7 +149,7 @@ impl StopRunner<'_> {
         }
         let document = match end {
             RunEnd::Ended(Ending::Finished(outcome)) => extract_combined_document(outcome),
-            RunEnd::Panicked((message, _)) => {
+            RunEnd::Panicked(VmPanic { message, .. }) => {
                 context.counters.vm_panics += 1;
                 Err(create_error("InternalError", message).into())
             }

@@ -25,7 +25,7 @@ use crate::placement::{estimate_stop_cost, get_copy_bytes_max};
 use crate::state::{Shard, strip_trace};
 use crate::stop::{
     AccessTracker, Attempt, DELEGATED_GAS_MAX, Ending, LoadedJob, RunEnd, RunningStop, STOP_OVERHEAD_GAS, StopMode,
-    StopRun, Stopwatch, Tracer,
+    StopRun, Stopwatch, Tracer, VmPanic,
 };
 use crate::store::{LOAD_COUNT_MAX, Memtable, PartitionCopy};
 use crate::token::{FencingToken, InputReference, TransferKind};
@@ -225,10 +225,10 @@ impl StopRunner<'_> {
         let mut ending = match end {
             RunEnd::Ended(ending) => ending,
             // Like an exception, it keeps the writes before it. The host has only complete ones.
-            RunEnd::Panicked((message, usage)) => {
+            RunEnd::Panicked(VmPanic { message, usage, stop_output }) => {
                 context.counters.vm_panics += 1;
                 let error = Some(create_error("InternalError", message));
-                let output = read_output(&strip_trailers(&arrival)?).unwrap_or_default();
+                let output = read_output(&strip_trailers(&arrival)?).unwrap_or_default() + &stop_output;
                 Ending::Finished(Outcome { error, output, ..Outcome::new(Status::Failed, usage) })
             }
             RunEnd::Interrupted | RunEnd::MissingInput(_) => {

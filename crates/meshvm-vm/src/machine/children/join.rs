@@ -175,6 +175,7 @@ impl Interpreter {
     pub(in crate::machine) fn complete_join(&mut self, module: &Module, payload: &[u8]) -> Result<Option<Outcome>> {
         let Payload { verdict, output, reads } = postcard::from_bytes(payload).map_err(|_| new_corruption_error())?;
         self.stop.append_output(&output);
+        self.stop.child_output_bytes = self.stop.output.len();
         match verdict {
             Verdict::Cancel => return Ok(Some(self.build_outcome(Status::Cancelled))),
             Verdict::Exhaust { status, error } => return Ok(Some(self.build_exhaustion(module, status, error))),

@@ -1,4 +1,5 @@
-//! Iterators. Each is the block `[mode, source, position, extra]`, so an iteration survives a hop.
+//! Iterators. Each is the block `[mode, source, position, extra]`, so an iteration survives a hop. From VM version 2 on, that
+//! of an `OrderedDict` also has the iteration token of its dict.
 
 mod shortcuts;
 
@@ -17,6 +18,7 @@ pub(crate) const GENERATOR_FINISHED: Value = Value::NONE;
 const MODE_FIELD: usize = 0;
 const SOURCE_FIELD: usize = 1;
 const POSITION_FIELD: usize = 2;
+const TOKEN_FIELD: usize = 4;
 
 /// The discriminants are part of the state format.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,6 +65,25 @@ impl Heap {
         self.new_object(Kind::Iterator, &[mode.to_value(), source, position, extra])
     }
 
+    /// `mode` is `Table` or `ReversedTable`.
+    #[inline]
+    pub(crate) fn new_table_iterator(&mut self, mode: IteratorMode, table: Value, position: Value) -> Result<Value> {
+        let version = self.get_dict_version(table)?;
+        if self.vm_version == 1 || !self.is_ordered_dict(table)? {
+            return self.new_iterator(mode, table, position, version);
+        }
+        let token = self.open_iteration_token(table)?;
+        self.new_object(Kind::Iterator, &[mode.to_value(), table, position, version, token])
+    }
+
+    /// Whether the modification count of `table` has wrapped since `iterator` was created.
+    #[inline(always)]
+    fn has_outdated_token(&self, iterator: Value, table: Value) -> bool {
+        let block = iterator.to_block();
+        block.length > TOKEN_FIELD
+            && self.words.get(block.offset + TOKEN_FIELD).copied() != self.find_iteration_token(table)
+    }
+
     pub(crate) fn new_range_iterator(&mut self, start: i64, length: u64, step: i64) -> Result<Value> {
         // No gas budget lasts for more items than this.
         let length = Value::from_usize(length.min(1 << 47) as usize);
@@ -81,8 +102,7 @@ impl Heap {
                 self.new_range_iterator(start, range.get_length(), step)
             }
             Kind::Dict | Kind::Set | Kind::FrozenSet | Kind::DictKeys | Kind::DictValues | Kind::DictItems => {
-                let version = self.get_dict_version(value)?;
-                self.new_iterator(IteratorMode::Table, value, Value::ZERO, version)
+                self.new_table_iterator(IteratorMode::Table, value, Value::ZERO)
             }
             _ if let Some(iterable) = self.convert_to_iterable(value)? => self.get_iterator(iterable),
             _ => Err(exception!(TypeError, "'{}' object is not iterable", self.get_type_name(value))),
@@ -268,7 +288,7 @@ impl Heap {
         if position == if is_reversed { 0 } else { get_used_entry_words(version) / 2 } {
             return Ok(None);
         }
-        if self.get_dict_version(table)? != version {
+        if self.get_dict_version(table)? != version || self.has_outdated_token(iterator, table) {
             self.exhaust_iterator(iterator)?;
             return Err(exception!(RuntimeError, "OrderedDict mutated during iteration"));
         }

@@ -66,7 +66,7 @@ impl Heap {
                 )
             }
             TABLE if !source.has_tag(Kind::DictItems) => {
-                self.try_get_entry(source, index, version)?[usize::from(source.has_tag(Kind::DictValues))]
+                self.try_get_entry(iterator, source, index, version)?[usize::from(source.has_tag(Kind::DictValues))]
             }
             _ => return None,
         };
@@ -76,8 +76,9 @@ impl Heap {
 
     /// The entry `index` of `table`, unless that entry is removed or the table no longer has `version`.
     #[inline(always)]
-    fn try_get_entry(&self, table: Value, index: usize, version: Value) -> Option<[Value; 2]> {
+    fn try_get_entry(&self, iterator: Value, table: Value, index: usize, version: Value) -> Option<[Value; 2]> {
         let fields = self.try_read_fields(table).filter(|[counts, _, _]| *counts == version)?;
+        (!self.has_outdated_token(iterator, table)).then_some(())?;
         self.get_entry(fields, index).filter(|[key, _]| *key != Value::UNBOUND)
     }
 
@@ -87,7 +88,9 @@ impl Heap {
         let [mode, source, position, version] = self.try_read_iterator(iterator)?;
         let next_position = Value::from_small_int(position.to_small_int()? + 1)?;
         let pair = match mode {
-            TABLE if source.has_tag(Kind::DictItems) => self.try_get_entry(source, position.to_usize(), version)?,
+            TABLE if source.has_tag(Kind::DictItems) => {
+                self.try_get_entry(iterator, source, position.to_usize(), version)?
+            }
             ENUMERATE => [position, self.try_advance_iterator(source)?],
             ZIP if source.to_block().length == 2 => return self.try_advance_both(self.try_read_fields(source)?),
             _ => return None,
