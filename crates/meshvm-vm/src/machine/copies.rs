@@ -38,7 +38,7 @@ impl Interpreter {
             DICT_TYPE if signature.has_variadic_keyword => self.stack[frame.base + signature.get_slot_count() - 1],
             _ => return Ok(flow),
         };
-        self.merge_dict_etags(destination, source).map(|()| flow)
+        self.heap.merge_dict_etags(destination, source).map(|()| flow)
     }
 
     /// Precedes the return of `result` from a function that [copies parameters](crate::module::observed).
@@ -46,13 +46,6 @@ impl Interpreter {
     pub(super) fn merge_parameter_etags(&mut self, module: &Module, result: Value) -> Result<()> {
         let frame = self.get_frame();
         let parameters = module.functions[frame.function].code.list_copied_parameters();
-        parameters.iter().try_for_each(|index| self.merge_dict_etags(result, self.stack[frame.base + index]))
-    }
-
-    /// Does nothing unless both values are dicts, or instances of subclasses of `dict`.
-    fn merge_dict_etags(&mut self, destination: Value, source: Value) -> Result<()> {
-        let [destination, source] = [destination, source].map(|value| self.heap.unwrap_instance(value));
-        let are_dicts = destination.has_tag(Kind::Dict) && source.has_tag(Kind::Dict);
-        if are_dicts && self.heap.vm_version >= 2 { self.heap.merge_etags(destination, source) } else { Ok(()) }
+        parameters.iter().try_for_each(|index| self.heap.merge_dict_etags(result, self.stack[frame.base + index]))
     }
 }

@@ -297,7 +297,11 @@ pub(super) fn build_collection(heap: &mut Heap, collection: Collection, items: &
 
 fn extend_collection(heap: &mut Heap, collection: Value, source: Value, reject_duplicates: bool) -> Result<()> {
     match collection.kind() {
-        _ if heap.is_object(source) => Err(Fault::NeedsFallback.into()),
+        _ if heap.is_object(source) => {
+            // The class runtime may copy the entries one by one.
+            heap.merge_dict_etags(collection, source)?;
+            Err(Fault::NeedsFallback.into())
+        }
         Kind::Set if heap.has_classes() && super::delegation::is_iterator(source) => Err(Fault::NeedsFallback.into()),
         Kind::List => extend_list(heap, collection, source),
         Kind::Set => combine_sets(heap, BinaryOperator::Or, true, collection, &[source]).map(drop),

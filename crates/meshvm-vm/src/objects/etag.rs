@@ -190,6 +190,13 @@ impl Heap {
         self.set_etags(dict, &etags)
     }
 
+    /// From VM version 2 on, [`Self::merge_etags`] if both values are dicts, or instances of subclasses of `dict`.
+    pub(crate) fn merge_dict_etags(&mut self, destination: Value, source: Value) -> Result<()> {
+        let [destination, source] = [destination, source].map(|value| self.unwrap_instance(value));
+        let are_dicts = destination.has_tag(Kind::Dict) && source.has_tag(Kind::Dict);
+        if are_dicts && self.vm_version >= 2 { self.merge_etags(destination, source) } else { Ok(()) }
+    }
+
     /// Follows the replacement of the content of `container` with that of `source`. It is then no plain copy of a record
     /// of which both came from different versions.
     pub(crate) fn remove_replaced_etags(&mut self, container: Value, source: Value) -> Result<()> {
