@@ -55,6 +55,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ),
     ("map_version", "The version of this node's cluster map."),
     ("cluster_version", "The cluster version that is active on this node."),
+    ("unix_time_seconds", "The time of day on this node."),
     ("installed_version", "The newest cluster version that this node's release supports."),
     ("memory_budget_bytes", "The value of --memory-budget."),
     ("memtable_bytes", "Writes that wait for a checkpoint."),

@@ -120,6 +120,19 @@ pub struct RetentionSetting {
     pub version: u64,
 }
 
+/// Changes with each launch and each result of a job. It is only compared for equality.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobProgressMark {
+    pub launched_count: u64,
+    pub finished_count: u64,
+    pub last_result_at_ms: Option<u64>,
+}
+
+impl JobProgressMark {
+    /// The most jobs of one `CatalogRequest::MeasureJobAges`.
+    pub const BATCH_LENGTH_MAX: usize = 1000;
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HistoryState {

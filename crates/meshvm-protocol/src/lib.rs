@@ -42,9 +42,9 @@ pub use backup::{
 };
 pub use catalog::{
     HistoryState, ID_BLOCK_BYTES_MAX, IdBlock, IdBlockAddress, IdList, IdUpload, JobClaim, JobCounts, JobEvent,
-    JobPhase, JobRecord, JobSource, JobVersion, LAUNCH_PAGE_LENGTH, LaunchOperation, LaunchSelection, ProgramIdentity,
-    RETRY_COUNT_MAX, RetentionSetting, RetryClaim, RetryLink, RetryOrigin, RunPhase, ShardIdList, Submission,
-    SubmissionKey, SubmissionOpening, SubmissionRequest, UndoCounts,
+    JobPhase, JobProgressMark, JobRecord, JobSource, JobVersion, LAUNCH_PAGE_LENGTH, LaunchOperation, LaunchSelection,
+    ProgramIdentity, RETRY_COUNT_MAX, RetentionSetting, RetryClaim, RetryLink, RetryOrigin, RunPhase, ShardIdList,
+    Submission, SubmissionKey, SubmissionOpening, SubmissionRequest, UndoCounts,
 };
 pub use catalog_fence::{CatalogId, FencedRequest};
 pub use children::{ChildPosition, ChildRange, ChildSummary, ProgramPath};

@@ -5,16 +5,19 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    CatalogRequest, CatalogResponse, HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, JobRequest,
-    RequestError, Response, RetentionSetting, RunPhase, ShardId, ShardRequest,
+    CLUSTER_VERSION_5, CatalogRequest, CatalogResponse, ClusterResponse, HistoryState, JobCounts, JobEvent, JobNumber,
+    JobPhase, JobProgressMark, JobRecord, JobRequest, Request, RequestError, Response, RetentionSetting, RunPhase,
+    ShardId, ShardRequest,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
+use crate::environment::get_unix_time_ms;
 use crate::task_stream::unwrap_task;
 use crate::{
     Client, ClientError, ClientOptions, JobFilter, JobListing, JobOutcome, NodeStatusReader, Result, parse_duration,
@@ -23,8 +26,11 @@ use crate::{
 const CONCURRENT_DELETION_COUNT: usize = 8;
 /// How often a node checks whether it must enforce the retention.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// A job outlives the retention by at most this part of it, and `CHECK_INTERVAL`.
-const SWEEPS_PER_RETENTION: u32 = 100;
+/// A retention below `CHECK_INTERVAL` shortens the interval down to this.
+const CHECK_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// One sweep starts the age of a job, and another deletes it. Each is late by at most this part of the retention, and
+/// `CHECK_INTERVAL`.
+const SWEEPS_PER_RETENTION: u32 = 200;
 
 /// How long the cluster keeps a job after its last result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,14 +114,73 @@ impl Client {
     /// Returns the matching jobs that are not running, and that no undo or other job needs, oldest first. Those that may
     /// be continued are included only if `filter` names their outcome.
     pub async fn list_expired_jobs(&self, filter: &JobFilter) -> Result<Vec<JobListing>> {
-        if filter.older_than.is_none() {
+        let Some(mut age_min) = filter.older_than else {
             return Err(ClientError::InvalidArgument("deleting several jobs requires older_than".to_owned()));
+        };
+        if !age_min.is_zero() {
+            age_min = age_min.saturating_add(self.measure_clock_lead().await?);
         }
+        let filter = JobFilter { older_than: Some(age_min), ..filter.clone() };
+        self.select_deletable_jobs(self.list_available_jobs(&filter).await?, &filter).await
+    }
+
+    /// Returns the whole seconds by which this process's time of day is ahead of the earliest among the metadata shard's nodes.
+    async fn measure_clock_lead(&self) -> Result<Duration> {
+        let (map, own_seconds) = (self.fetch_map().await?, get_unix_time_ms() / 1000);
+        let read_clock =
+            async |node| match self.call_member(node, &Request::GetNodeStatus, self.options().connect_timeout).await {
+                Ok(Response::Cluster(ClusterResponse::NodeStatus(status))) => {
+                    status.gauges.get("unix_time_seconds").copied()
+                }
+                _ => None,
+            };
+        let node_seconds = join_all(map.get_replicas(ShardId::METADATA).iter().copied().map(read_clock))
+            .await
+            .into_iter()
+            .flatten()
+            .min();
+        Ok(Duration::from_secs(own_seconds.saturating_sub(node_seconds.unwrap_or(own_seconds))))
+    }
+
+    /// Like `list_expired_jobs`, but by the catalog's monotonic clock instead of dates.
+    async fn list_jobs_beyond_retention(&self, retention: Duration) -> Result<Vec<JobListing>> {
+        let (filter, mut old_jobs) = (JobFilter::default(), Vec::new());
+        for jobs in self.list_available_jobs(&filter).await?.chunks(JobProgressMark::BATCH_LENGTH_MAX) {
+            let ages = self.measure_job_ages(jobs).await?;
+            old_jobs.extend(
+                jobs.iter()
+                    .zip(ages)
+                    .filter(|&(job, age)| age >= retention || job.outcome == JobOutcome::Deleting)
+                    .map(|(job, _)| job.clone()),
+            );
+        }
+        self.select_deletable_jobs(old_jobs, &filter).await
+    }
+
+    async fn measure_job_ages(&self, jobs: &[JobListing]) -> Result<Vec<Duration>> {
+        let create_mark = |&JobCounts { launched_count, finished_count, last_result_at_ms, .. }: &JobCounts| {
+            JobProgressMark { launched_count, finished_count, last_result_at_ms }
+        };
+        let marks =
+            jobs.iter().map(|job| (job.record.number, job.counts.as_ref().map(create_mark).unwrap_or_default()));
+        let request = ShardRequest::Catalog(CatalogRequest::MeasureJobAges(marks.collect()));
+        match self.send_request(ShardId::METADATA, request).await? {
+            Response::Catalog(CatalogResponse::JobAges(ages)) => Ok(ages),
+            _ => Err(ClientError::unexpected_response("the ages of jobs")),
+        }
+    }
+
+    /// Fails if a shard has not reported on one of the matching jobs.
+    async fn list_available_jobs(&self, filter: &JobFilter) -> Result<Vec<JobListing>> {
         let jobs: Vec<_> = self.stream_jobs(filter, None).try_collect().await?;
         if let Some(job) = jobs.iter().find(|job| job.outcome == JobOutcome::Unavailable) {
             let causes = format!("a shard has not reported on job {:?}; see `meshvm cluster status`", job.id);
             return Err(ClientError::Unreachable { causes });
         }
+        Ok(jobs)
+    }
+
+    async fn select_deletable_jobs(&self, jobs: Vec<JobListing>, filter: &JobFilter) -> Result<Vec<JobListing>> {
         let has_earlier_format = jobs.iter().any(|job| job.record.precedes_format_version_3());
         let UnrecordedDependents { consumers, last_retry } =
             if has_earlier_format { self.find_unrecorded_dependents().await? } else { Default::default() };
@@ -214,13 +279,14 @@ impl Client {
 pub async fn enforce_retention(node_address: String, options: ClientOptions) {
     let mut sweeper = Sweeper {
         status_reader: NodeStatusReader::new(&node_address, &options),
+        check_interval: CHECK_INTERVAL,
         last_sweep_at: None,
         purges: JoinSet::new(),
         purges_by_job: HashMap::new(),
         purge_permits: Arc::new(Semaphore::new(CONCURRENT_DELETION_COUNT)),
     };
     loop {
-        sleep(CHECK_INTERVAL).await;
+        sleep(std::mem::replace(&mut sweeper.check_interval, CHECK_INTERVAL)).await;
         if let Err(error) = sweeper.sweep_if_due(&node_address, &options).await {
             tracing::debug!("cannot enforce the job retention: {error}");
         }
@@ -229,6 +295,8 @@ pub async fn enforce_retention(node_address: String, options: ClientOptions) {
 
 struct Sweeper {
     status_reader: NodeStatusReader,
+    /// Until the next check.
+    check_interval: Duration,
     last_sweep_at: Option<Instant>,
     /// A purge may take any time, so no sweep waits for one.
     purges: JoinSet<Result<()>>,
@@ -252,8 +320,14 @@ impl Sweeper {
         let RetentionSetting { duration, version } =
             client.request_retention(ShardRequest::Catalog(CatalogRequest::GetRetention)).await?;
         let Some(retention) = duration else { return Ok(()) };
+        if !client.is_version_active(CLUSTER_VERSION_5).await? {
+            return Ok(());
+        }
+        self.check_interval = CHECK_INTERVAL.min(retention.max(CHECK_INTERVAL_MIN));
+        // A change of the leader loses the time since the last measurement.
+        client.measure_job_ages(&[]).await?;
         if self.last_sweep_at.is_none_or(|time| time.elapsed() >= retention / SWEEPS_PER_RETENTION) {
-            let mut jobs = client.list_expired_jobs(&JobFilter { older_than: duration, ..Default::default() }).await?;
+            let mut jobs = client.list_jobs_beyond_retention(retention).await?;
             jobs.retain(|job| !self.purges_by_job.contains_key(&job.id));
             let records = stream::iter(jobs).map(|job| async move { client.expire_job(&job, Some(version)).await });
             let mut records = records.buffered(CONCURRENT_DELETION_COUNT);

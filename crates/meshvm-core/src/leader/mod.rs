@@ -78,6 +78,8 @@ use crate::wire::{Body, CustodyMessage, PayloadId};
 
 pub(crate) struct Leader {
     start_time: Timestamp,
+    /// Of the last `CatalogRequest::MeasureJobAges`, or else `start_time`.
+    last_age_measurement: Timestamp,
     payloads: PayloadRequests,
     tail: Tail,
     custody: Custody,
@@ -116,6 +118,7 @@ impl Leader {
         feeds::replace_outdated_feeds(&mut tail, shard, context)?;
         Ok(Self {
             start_time: context.now,
+            last_age_measurement: context.now,
             payloads: PayloadRequests::new(shard.id),
             tail,
             custody: Custody::revive(shard, epoch, services, context),

@@ -212,6 +212,7 @@ impl Node {
                     replica.leader.as_ref().is_some_and(|leader| leader.has_incomplete_restore(&replica.shard)).into()
                 }),
             ),
+            ("unix_time_seconds", context.get_unix_time().as_secs()),
             ("map_version", context.map.version),
             ("cluster_version", context.cluster_version.into()),
             ("installed_version", context.config.installed_version.into()),

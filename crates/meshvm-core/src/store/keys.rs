@@ -69,6 +69,10 @@ pub(crate) enum Space {
     Restore = 40,
     /// How long finished jobs are kept.
     Retention = 41,
+    /// The time for which leaders of the metadata shard have measured the ages of jobs.
+    RetentionClock = 183,
+    /// Job: its `JobProgressMark`, and the `RetentionClock` when that was first measured.
+    JobAge = 184,
     /// Job: empty. Absent for launches of format version 1, so that replaying them retains no input and no id.
     RetainsInputs = 42,
     /// Job: the latest Unix time, in microseconds, of its restored results, which are not in the order of their times.
@@ -517,6 +521,14 @@ pub(crate) fn encode_restored_result_time(job: JobNumber) -> Key {
 
 pub(crate) fn is_retained_input(key: &[u8]) -> bool {
     key.first() == Some(&(Space::RetainedInput as u8))
+}
+
+pub(crate) fn encode_retention_clock() -> Key {
+    join(Space::RetentionClock, &[])
+}
+
+pub(crate) fn encode_job_age(job: JobNumber) -> Key {
+    join(Space::JobAge, &[&job.0.to_be_bytes()])
 }
 
 pub(crate) fn encode_retention() -> Key {

@@ -158,6 +158,9 @@ impl Space {
             Self::CatalogMigration =>   (Catalog,                           WithJobs,    Kept,                Purge::Kept),
             // The retention of the backup could delete the jobs that the cluster's own setting keeps.
             Self::Retention =>          (Catalog,                           Setting,     Disabled,            Purge::Kept),
+            // The age of a restored job starts again.
+            Self::RetentionClock =>     (Omitted,                           Untouched,   Kept,                Purge::Kept),
+            Self::JobAge =>             (Omitted,                           Untouched,   Kept,                CatalogPrefix),
             // What belongs to one cluster. A removed location may return in a recovery, which revokes all named tokens.
             Self::CatalogId =>          (Omitted,                           Untouched,   Kept,                Purge::Kept),
             Self::Locations =>          (Omitted,                           Untouched,   Kept,                Purge::Kept),

@@ -1,10 +1,12 @@
 //! Requests to the job catalog, which the metadata shard holds.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessRole, IdBlock, Incarnation, JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, JobSource,
-    RetentionSetting, Submission, SubmissionRequest,
+    AccessRole, IdBlock, Incarnation, JobDefinition, JobEvent, JobNumber, JobPhase, JobProgressMark, JobRecord,
+    JobSource, RetentionSetting, Submission, SubmissionRequest,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,6 +48,9 @@ pub enum CatalogRequest {
     },
     /// Returns `Incarnation`: the first one of whose jobs the catalog is known to have lost no entry.
     GetIntactIncarnation,
+    /// Advances the retention's clock. Returns `JobAges`: for how long that clock has run since each job was first measured
+    /// with this progress. Needs cluster version 5.
+    MeasureJobAges(Vec<(JobNumber, JobProgressMark)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,6 +63,7 @@ pub enum CatalogResponse {
     JobSource(Option<JobSource>),
     Retention(RetentionSetting),
     Incarnation(Incarnation),
+    JobAges(Vec<Duration>),
 }
 
 impl CatalogRequest {
@@ -72,7 +78,7 @@ impl CatalogRequest {
             | Self::GetJobSource { .. }
             | Self::GetRetention => AccessRole::Reader,
             Self::CreateJob { .. } => AccessRole::Writer,
-            Self::SetRetention(_) => AccessRole::Admin,
+            Self::SetRetention(_) | Self::MeasureJobAges(_) => AccessRole::Admin,
         }
     }
 

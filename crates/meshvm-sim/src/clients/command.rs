@@ -61,6 +61,8 @@ pub(super) struct Command<'a> {
     /// Returns the time until which the process is paused before it sends a request.
     pub(super) get_send_time: &'a dyn Fn(&ShardRequest) -> Duration,
     pub(super) pause_probability: f64,
+    /// By how much the time of day of its processes is wrong.
+    pub(super) clock_lead: Duration,
 }
 
 /// A command that has failed. `?` turns it into a violation.
@@ -170,6 +172,7 @@ impl Context {
             observer: None,
             get_send_time: &|_| Duration::ZERO,
             pause_probability: PAUSE_PROBABILITY,
+            clock_lead: Duration::ZERO,
         }
     }
 
@@ -277,7 +280,7 @@ impl<'a> Command<'a> {
         mut main: Main<'_>,
     ) -> Option<Result<(), ClientError>> {
         let context = self.context;
-        let process = Process::start(context.get_time(), context.get_scheduler().random.random());
+        let process = Process::start(context.get_time(), self.clock_lead, context.get_scheduler().random.random());
         let mut pause_position = context.draw_fault_position(self.pause_probability);
         let (mut calls, mut responses) = (FuturesUnordered::new(), Vec::new());
         let (mut request_count, mut idle_interval) = (0, IDLE_INTERVAL_MIN);

@@ -35,6 +35,7 @@ struct ProcessEnvironment {
     random: RefCell<SmallRng>,
     /// The simulation's time that the runtime's clock shows.
     time: Cell<Duration>,
+    clock_lead: Duration,
     connections: RefCell<BTreeMap<u64, (ConnectionEnd, InMemoryServer)>>,
     connection_count: Cell<u64>,
 }
@@ -53,7 +54,7 @@ impl Environment for ProcessEnvironment {
     }
 
     fn get_unix_time(&self) -> Duration {
-        UNIX_TIME_ORIGIN + self.time.get()
+        UNIX_TIME_ORIGIN + self.clock_lead + self.time.get()
     }
 }
 
@@ -63,10 +64,11 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub(super) fn start(now: Duration, seed: u64) -> Self {
+    pub(super) fn start(now: Duration, clock_lead: Duration, seed: u64) -> Self {
         let environment = ProcessEnvironment {
             random: RefCell::new(SmallRng::seed_from_u64(seed)),
             time: Cell::new(now),
+            clock_lead,
             connections: RefCell::default(),
             connection_count: Cell::default(),
         };

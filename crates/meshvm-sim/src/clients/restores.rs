@@ -8,8 +8,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, join_all, select};
-use meshvm_client::{BackupCounts, Client, ClientError, RestoreOptions, VerifiedBackup, enforce_retention};
-use meshvm_protocol::{CutScope, OperationRequest, RequestError, RestorePhase, RestoreRequest, ShardRequest};
+use meshvm_client::{BackupCounts, Client, ClientError, JobFilter, RestoreOptions, VerifiedBackup, enforce_retention};
+use meshvm_protocol::{
+    CutScope, JobPhase, OperationRequest, RequestError, RestorePhase, RestoreRequest, ShardRequest,
+};
 use rand::seq::IndexedRandom;
 
 use super::command::{Command, CommandError};
@@ -22,6 +24,8 @@ use crate::{JobPlan, ProgramInput, ProgramKind, Scenario, Violation};
 
 const BACKUP_DELAY_MAX: Duration = Duration::from_millis(500);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const TWO_SWEEPS_DURATION: Duration = Duration::from_secs(22);
+const DAY: Duration = Duration::from_secs(86_400);
 const OVERLAP_PROBABILITY: f64 = 0.5;
 const URL_PROBABILITY: f64 = 0.5;
 
@@ -241,7 +245,9 @@ impl Context {
 
     async fn wait_for_expiry(&self) -> Result<(), Violation> {
         let job_ids = BTreeSet::from_iter(self.history.borrow().repeated_results.keys().cloned());
-        let command = self.prepare_command("retention");
+        let mut command = self.prepare_command("retention");
+        command.clock_lead = DAY.saturating_mul(31);
+        command.repeat(async |client| client.set_retention("30d".parse()?).await).await?;
         let sweepers =
             self.map.members.values().map(|member| enforce_retention(member.address.clone(), command.options.clone()));
         let wait = async |client: Client| {
@@ -255,13 +261,25 @@ impl Context {
             }
             Ok(())
         };
-        match select(
-            pin!(command.repeat(wait)),
-            pin!(command.run_process(None, false, Box::pin(join_all(sweepers).map(|_| Ok(()))))),
-        )
-        .await
+        let count_young_deletions = async |client: Client| {
+            let count_jobs = async || {
+                let jobs = client.list_job_records().await?;
+                Ok::<_, ClientError>(jobs.iter().filter(|job| job.phase < JobPhase::Deleting).count())
+            };
+            let job_count = count_jobs().await?;
+            tokio::time::sleep(TWO_SWEEPS_DURATION).await;
+            let filter = JobFilter { older_than: Some(30 * DAY), ..Default::default() };
+            Ok(client.list_expired_jobs(&filter).await?.len() + job_count - count_jobs().await?)
+        };
+        let check = async {
+            let job_count = command.repeat(count_young_deletions).await?;
+            require!(job_count == 0, CommandsKeepPromises, "a wrong clock has made {job_count} new jobs expire");
+            Ok(command.repeat(wait).await?)
+        };
+        match select(pin!(check), pin!(command.run_process(None, false, Box::pin(join_all(sweepers).map(|_| Ok(()))))))
+            .await
         {
-            Either::Left((outcome, _)) => Ok(outcome?),
+            Either::Left((outcome, _)) => outcome,
             Either::Right(_) => unreachable!("a sweeper does not end"),
         }
     }

@@ -18,6 +18,7 @@ mod locks;
 mod log_tails;
 mod long_stops;
 mod lost_cuts;
+mod job_ages;
 mod lost_disks;
 mod lost_histories;
 mod lost_jobs;

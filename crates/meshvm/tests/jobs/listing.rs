@@ -73,6 +73,8 @@ fn old_jobs_are_deleted_unless_they_may_be_continued() {
     };
     assert_eq!(delete_jobs("--older-than 1d"), json!([]));
     assert_eq!(delete_jobs("--older-than 0s --dry-run"), json!(["manual"]));
+    wait_until("a job is 1 s old", TIMEOUT, || Ok(delete_jobs("--older-than 1s --dry-run") == json!(["manual"])))
+        .unwrap();
     assert_eq!(delete_jobs("--older-than 0s"), json!(["manual"]));
     run_command(&cluster, "job delete --older-than 30").assert_error("not a duration");
     run_command(&cluster, "job delete running --dry-run").assert_error("cannot be used with");

@@ -1,8 +1,9 @@
 //! Dispatches the requests to the job catalog.
 
-use meshvm_protocol::{CatalogRequest, JobNumber, SpaceUse, SubmissionRequest};
+use meshvm_protocol::{CLUSTER_VERSION_5, CatalogRequest, JobNumber, SpaceUse, SubmissionRequest};
 
 use crate::context::Context;
+use crate::error::create_busy_error;
 use crate::io::RequestId;
 use crate::leader::Leader;
 use crate::leader::failure::{Failure, check_disk_space};
@@ -19,7 +20,16 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), Failure> {
         StoredRestore::check_catalog_request(&self.tail.read(shard), &request)?;
-        let process = LeaderProcess { boot_id: context.boot_id, history: context.get_history_id() };
+        let unmeasured_time = context.now - self.last_age_measurement;
+        if matches!(request, CatalogRequest::MeasureJobAges(_)) {
+            if context.cluster_version < CLUSTER_VERSION_5 {
+                return Err(Failure::Immediate(create_busy_error(format!(
+                    "cluster version {CLUSTER_VERSION_5} is not active"
+                ))));
+            }
+            self.last_age_measurement = context.now;
+        }
+        let process = LeaderProcess { boot_id: context.boot_id, unmeasured_time, history: context.get_history_id() };
         let may_add_job = matches!(
             request,
             CatalogRequest::CreateJob { .. } | CatalogRequest::Submission { request: SubmissionRequest::Open(_), .. }

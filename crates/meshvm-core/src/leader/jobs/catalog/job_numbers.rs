@@ -19,6 +19,8 @@ const SKIP_DIVISOR: u64 = 1 << 16;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LeaderProcess {
     pub boot_id: u64,
+    /// The part of this leadership that the retention's clock lacks.
+    pub unmeasured_time: std::time::Duration,
     pub history: HistoryId,
 }
 
@@ -102,7 +104,7 @@ fn numbers_ascend_within_their_incarnation_and_have_the_requested_colocation() {
 fn first_colocated_job_does_not_get_the_number_of_a_lost_one() {
     for has_plain_job in [false, true] {
         let numbers = [None, Some(1), Some(2)].map(|history| {
-            let process = LeaderProcess { boot_id: history.unwrap_or_default(), history };
+            let process = LeaderProcess { boot_id: history.unwrap_or_default(), history, ..Default::default() };
             let plain_job = choose_next_number(JobNumber(0), None, process, false);
             let (last_job, last_history) = if has_plain_job { (plain_job, history) } else { (JobNumber(0), None) };
             choose_next_number(last_job, last_history, process, true)

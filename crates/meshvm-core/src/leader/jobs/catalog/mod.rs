@@ -79,6 +79,9 @@ pub(crate) fn decide_catalog_request(
         CatalogRequest::SetRetention(setting) => {
             Response::Catalog(CatalogResponse::Retention(catalog.replace_retention(setting)?))
         }
+        CatalogRequest::MeasureJobAges(jobs) => {
+            Response::Catalog(CatalogResponse::JobAges(catalog.measure_job_ages(&jobs)?))
+        }
         CatalogRequest::Submission { job_name, request } => catalog.decide_submission_request(job_name, request)?,
     };
     Ok((catalog.writes, response))

@@ -1,11 +1,13 @@
-//! The retention setting, and what keeps an old job from expiring.
+//! The retention setting, the ages of jobs, and what keeps an old job from expiring.
 
-use meshvm_protocol::{JobPhase, JobRecord, RequestError, RetentionSetting};
+use std::time::Duration;
+
+use meshvm_protocol::{JobNumber, JobPhase, JobProgressMark, JobRecord, RequestError, RetentionSetting};
 
 use super::Catalog;
 use crate::codec::{decode, decode_next, encode};
 use crate::error::FatalError;
-use crate::leader::failure::Failure;
+use crate::leader::failure::{Failure, create_invalid_failure};
 use crate::store::keys;
 
 pub(super) fn decode_retention(mut value: &[u8]) -> Result<RetentionSetting, FatalError> {
@@ -27,6 +29,30 @@ impl Catalog<'_> {
         }
         self.writes.put(keys::encode_retention(), encode(&setting)[..].into());
         Ok(setting)
+    }
+
+    /// See `CatalogRequest::MeasureJobAges`. The clock is the sum of intervals of the leaders' monotonic clocks, so no job
+    /// seems older than it is.
+    pub(super) fn measure_job_ages(&mut self, jobs: &[(JobNumber, JobProgressMark)]) -> Result<Vec<Duration>, Failure> {
+        let (job_count, job_count_max) = (jobs.len(), JobProgressMark::BATCH_LENGTH_MAX);
+        if job_count > job_count_max {
+            return Err(create_invalid_failure(format!("the request has {job_count} jobs, above {job_count_max}")));
+        }
+        let stored_time =
+            self.reader.get_inline(&keys::encode_retention_clock())?.map(decode::<Duration>).transpose()?;
+        let time = stored_time.unwrap_or_default() + self.process.unmeasured_time;
+        self.writes.put(keys::encode_retention_clock(), encode(&time)[..].into());
+        let mut ages = Vec::new();
+        for &(job, mark) in jobs {
+            let key = keys::encode_job_age(job);
+            let stored = self.reader.get_inline(&key)?.map(decode::<(JobProgressMark, Duration)>).transpose()?;
+            let start_time = stored.filter(|&(stored_mark, _)| stored_mark == mark).map(|(_, start_time)| start_time);
+            if start_time.is_none() && self.reader.get(&keys::encode_undeleted_job(job))?.is_some() {
+                self.writes.put(key, encode(&(mark, time))[..].into());
+            }
+            ages.push(start_time.map_or(Duration::ZERO, |start_time| time.saturating_sub(start_time)));
+        }
+        Ok(ages)
     }
 
     /// Checks the conditions of `JobEvent::Expire` that are not in the record of `job`.
