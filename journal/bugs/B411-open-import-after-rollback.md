@@ -12,3 +12,11 @@
   `open_import_with_a_further_row_stalls_the_shard_that_has_lost_a_row`.
 - **Cost:** One more request per shard of an import, concurrent with its last one. About 25 bytes and one hash per response.
   `BatchImported` of wire format 3 has one more field.
+
+## The fix of the remainder
+
+- **Symptom:** An import whose shard did not answer the last verification succeeded, although a shard that waits for its audit may have lost the rows.
+- **Fix:** That import now fails with the shard's error, after `--request-timeout`.
+- **Other callers of the same rule:** `run` and `job results` already fail if a verification has no answer.
+- **Cost:** An import fails if a shard becomes unavailable between its last batch and its end, and stays so for that timeout. It took as long before, and succeeded.
+- **Test:** `open_import_fails_if_its_shard_does_not_verify_its_last_row`.

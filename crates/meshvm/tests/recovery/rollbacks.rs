@@ -467,6 +467,22 @@ fn open_import_stalls_a_shard_that_waits_for_its_lost_rows() {
     check_open_import(1, true);
 }
 
+/// The shard cannot confirm that it still has the row, and its disks may return without it.
+#[test]
+fn open_import_fails_if_its_shard_does_not_verify_its_last_row() {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    let mut command = test.cluster.build_client_command();
+    command.args(["import", "-", "--request-timeout=10"]);
+    let mut import = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut stdin = import.stdin.take().unwrap();
+    writeln!(stdin, r#"{{"partition": "p", "key": "k", "value": 1}}"#).unwrap();
+    wait_until("the row is stored", TIMEOUT, || Ok(test.run_client(&["get", "p", "k"]).code == Some(0))).unwrap();
+    test.cluster.kill().unwrap();
+    test.cluster.start_node(NodeId(3)).unwrap();
+    drop(stdin);
+    wait_for_exit(import).assert_error("shard 1");
+}
+
 /// The disks are copied with `kept_row_count` rows, and three more are lost.
 fn check_open_import(kept_row_count: u32, has_further_row: bool) {
     let test = &start_with_options(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });

@@ -311,35 +311,33 @@ impl ImportSession {
 
     async fn close_import(&self, ShardImport { shard, import_id, last_receipt, .. }: ShardImport) -> Result<()> {
         let client = &self.client;
-        // Every record is stored, unless the cluster or a batch is lost. After another failure, later imports displace this one.
-        let close = client.send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id }));
-        if let Err(
-            error @ (ClientError::Refused(RequestError::CatalogReplaced | RequestError::ImportLost(_))
-            | ClientError::RowsLost(_)),
-        ) = try_join(close, self.verify_receipt(shard, last_receipt)).await
-        {
-            return Err(error);
-        }
+        let close = async {
+            match client.send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id })).await {
+                Err(error @ ClientError::Refused(RequestError::CatalogReplaced | RequestError::ImportLost(_))) => {
+                    Err(error)
+                }
+                // Later imports displace this one.
+                _ => Ok(()),
+            }
+        };
+        try_join(close, self.verify_receipt(shard, last_receipt)).await?;
         self.update_imports(|imports| imports.remove(&shard))
     }
 
     async fn wait_for_loss(&self, shard: ShardId, receipt: Receipt) -> ClientError {
         loop {
             tokio::time::sleep(VERIFICATION_INTERVAL).await;
-            if let Err(error) = self.verify_receipt(shard, receipt).await {
+            if let Err(error @ ClientError::RowsLost(_)) = self.verify_receipt(shard, receipt).await {
                 return error;
             }
         }
     }
 
-    /// Fails only if `shard` reports that it has lost the entry of `receipt`, after which it stalls.
+    /// Fails if `shard` does not answer, or with `RowsLost` if it has lost the entry of `receipt`, after which it stalls.
     async fn verify_receipt(&self, shard: ShardId, receipt: Receipt) -> Result<()> {
         let request = ShardRequest::Cluster(ClusterRequest::VerifyReceipts(vec![receipt]));
         if receipt.index > 0
-            && matches!(
-                self.client.send_request(shard, request).await,
-                Ok(Response::Cluster(ClusterResponse::EntryLost))
-            )
+            && self.client.send_request(shard, request).await? == Response::Cluster(ClusterResponse::EntryLost)
         {
             return Err(ClientError::RowsLost(shard));
         }
@@ -366,7 +364,7 @@ impl ImportSession {
         });
         let mut unfenced_shards = Vec::new();
         for (shard, import, (response, verification)) in join_all(requests).await {
-            if let Some(Err(error)) = verification {
+            if let Some(Err(error @ ClientError::RowsLost(_))) = verification {
                 cause = error;
             }
             match (response, &mut cause) {
