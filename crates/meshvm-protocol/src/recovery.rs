@@ -89,7 +89,7 @@ pub struct ReplicaRecoveryState {
     pub is_leader: bool,
     /// `None` if nothing casts doubt on the disks.
     pub audit: Option<AuditState>,
-    /// Identifies the restarts that `audit` is about.
+    /// Identifies the restarts that `audit` is about, or is [`Self::REJOINING_GENERATION`].
     pub mark_generation: u32,
     /// The peers that have not answered since the start. Empty also if the others are no quorum, or the disk is empty or known to be old.
     pub awaited_nodes: Vec<NodeId>,
@@ -114,6 +114,17 @@ pub struct ReplicaRecoveryState {
     pub incarnation: Incarnation,
     /// The highest job number in the applied entries.
     pub last_job: JobNumber,
+}
+
+impl ReplicaRecoveryState {
+    /// The `mark_generation` of a rejoining replica. Clients of cluster version 4 read that field only of a leader.
+    pub const REJOINING_GENERATION: u32 = u32::MAX;
+
+    /// Whether the replica has restarted and does not vote yet, so that it may still find that the shard has lost entries.
+    /// Nodes of cluster version 4 do not report that.
+    pub(crate) fn is_rejoining(&self) -> bool {
+        self.mark_generation == Self::REJOINING_GENERATION
+    }
 }
 
 /// Makes the recipient's replica the only source of a shard's data.

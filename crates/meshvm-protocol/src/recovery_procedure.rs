@@ -356,8 +356,10 @@ fn find_survivor(
         .iter()
         .any(|(_, state)| state.audit == Some(AuditState::Contradicted) && Some(state.last_entry) == last_entry);
     let is_lost = is_forced || has_unreported_loss || !has_candidate || is_contradicted;
-    // An empty replica may not have learned of the loss yet, while the last leader has not resigned.
-    let has_quorum = members.iter().filter(|(_, state)| !state.has_seen_loss && state.last_entry.1 > 0).count() >= 2;
+    // An empty or rejoining replica may not have learned of the loss yet, while the last leader has not resigned.
+    let is_intact =
+        |state: &ReplicaRecoveryState| !state.has_seen_loss && !state.is_rejoining() && state.last_entry.1 > 0;
+    let has_quorum = members.iter().filter(|(_, state)| is_intact(state)).count() >= 2;
     if !is_lost && has_quorum && has_leader {
         return Ok(None);
     }
@@ -496,6 +498,27 @@ mod tests {
         }));
         let survivor = find_survivor(&map, shard, &states, &extend_history(&states, Incarnation(0)), false);
         assert!(matches!(survivor, Err(RecoveryError::ShardNotReady { .. })), "{survivor:?}");
+    }
+
+    #[test]
+    fn follower_beside_an_empty_disk_shows_that_its_shard_is_intact_only_after_its_rejoin() {
+        let (map, shard) = (build_map(), ShardId(1));
+        for is_rejoining in [true, false] {
+            let states = BTreeMap::from([1, 2, 3].map(|id| {
+                let mut replica = build_unconfirmed_replica(&map, shard, AuditState::AwaitingLeader);
+                (replica.audit, replica.is_unconfirmed, replica.is_leader) = (None, false, id == 1);
+                if id == 3 || (id == 2 && is_rejoining) {
+                    replica.mark_generation = ReplicaRecoveryState::REJOINING_GENERATION;
+                }
+                replica.last_entry.1 = [11, 5, 0][id as usize - 1];
+                (NodeId(id), build_node_state(NodeId(id), replica))
+            }));
+            match find_survivor(&map, shard, &states, &extend_history(&states, Incarnation(0)), false) {
+                Err(RecoveryError::ShardNotReady { .. }) if is_rejoining => {}
+                Ok(None) if !is_rejoining => {}
+                survivor => panic!("{survivor:?} while is_rejoining is {is_rejoining}"),
+            }
+        }
     }
 
     #[test]

@@ -35,7 +35,10 @@ impl Replica {
             shard: self.shard.id,
             is_leader: self.leader.is_some(),
             audit: self.get_audit_state(),
-            mark_generation: self.group.get_mark().generation,
+            mark_generation: match self.group.is_rejoining() {
+                true => ReplicaRecoveryState::REJOINING_GENERATION,
+                false => self.group.get_mark().generation,
+            },
             awaited_nodes: self.group.list_awaited_nodes(context),
             pin: self.group.get_pin_state(),
             has_uncertain_tail: self.group.has_uncertain_tail(),

@@ -84,7 +84,7 @@ fn stale_confirmation_in_one_rejoin_answer_does_not_cancel_the_mark_in_another()
     let (mut cluster, old_images) = reuse_confirmed_generation();
     cluster.restart_from_copy(CANDIDATE, &old_images);
     cluster.run_until(
-        |cluster| cluster.get_recovery_state(CANDIDATE).mark_generation > 0,
+        |cluster| cluster.get_recovery_state(CANDIDATE).mark_generation == 1,
         |_, _, message| is_rejoin_message(message),
     );
     let state = cluster.get_recovery_state(CANDIDATE);
