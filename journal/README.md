@@ -105,6 +105,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Submissions](decisions/submissions.md)
 - [Sweeps on the nodes](decisions/sweeps.md)
 - [Where the time of the main job goes](decisions/time-account.md)
+- [What the time of day may decide](decisions/time-of-day.md)
 - [Timeouts under load](decisions/timeouts.md)
 - [Where named tokens live](decisions/tokens.md)
 - [Running the top level once](decisions/top-level-snapshot.md)
@@ -264,6 +265,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1132: A repeated sweep reports the results of other runs](bugs/B1132-repeated-sweep-reports-other-runs.md)
 - [B1133: DuckDB refuses the export of a dict whose only key is empty](bugs/B1133-duckdb-refuses-a-struct-without-a-name.md)
 - [B1134: The deletion of a separate retry silently prevents an undo](bugs/B1134-deletion-of-a-retry-prevents-an-undo.md)
+- [B1135: A recovery omits a lost shard whose old replica still rejoins](bugs/B1135-recovery-omits-a-rejoining-shard.md)
 - [B114: the first placement on unequal hosts stayed unbalanced](bugs/B114-first-placement.md)
 - [B115: the rotation of credentials ended a running command](bugs/B115-rotation-ends-running-client.md)
 - [B116: a removed node was ready after a restart](bugs/B116-removed-node-is-ready.md)
@@ -301,6 +303,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1307: after a recovery and a restore, the repeat of a finished sweep fails](bugs/B1307-restore-omits-lost-sweep-lists.md)
 - [B1308: a feed lacks the first writes after a recovery](bugs/B1308-feed-misses-writes-after-a-recovery.md)
 - [B131: With a small budget, a huge job delays a small one by seconds](bugs/B131-burst-after-checkpoint.md)
+- [B1311: One wrong clock makes the retention delete new jobs](bugs/B1311-clock-expires-new-jobs.md)
 - [B1312: After a wrong clock at `cluster init`, an old directory stops the current nodes](bugs/B1312-clock-selects-the-founding.md)
 - [B1314: `list.sort(key=...)` removed the ETag, and `put` lost an update](bugs/B1314-sort-with-key-removes-etag.md)
 - [B1315: a `scan` after a `get` disabled the check of `delete`](bugs/B1315-scan-disables-check-of-delete.md)

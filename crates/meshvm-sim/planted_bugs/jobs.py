@@ -39,6 +39,10 @@ BUGS = {
     ),
     "purge-drops-later-writes": plant_in_undo("leader/history/purge.rs", "(&[], &stripped)", "(&[], &[])"),
     "decoding-loses-sums": plant_in_undo("store/writes.rs", "memtable.put_sum(", "memtable.put("),
+    "job-age-outlasts-a-result": Bug(
+        (Edit("leader/jobs/catalog/retention.rs", "stored_mark == mark", "stored_mark == mark || true"),),
+        test_name="age_of_a_job_ignores_the_time_of_day_outlasts_restarts_and_starts_again_with_each_result",
+    ),
     "late-retention-applies": plant_in_replay(
         "leader/jobs/catalog/retention.rs", "setting.version != stored.version + 1", "false"
     ),

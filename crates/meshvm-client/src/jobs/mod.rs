@@ -6,7 +6,7 @@
 //! | Running it | `run_options`, `run`, `call`, `dry_run`, `latency` |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts`, `lost_retries` |
 //! | Results | `results`, `result_cursor`, `rollback_check`, `job_results`, `result_groups`, `combiner`, `combined_results` |
-//! | Existing jobs | `catalog`, `job_list`, `job_control`, `schedule`, `duration`, `retention`, `trace`, `trace_tree`, `profile`, `changes`, `undo` |
+//! | Existing jobs | `catalog`, `job_list`, `job_control`, `schedule`, `duration`, `job_ages`, `retention`, `trace`, `trace_tree`, `profile`, `changes`, `undo` |
 
 pub(crate) mod call;
 pub(crate) mod catalog;
@@ -20,6 +20,7 @@ pub(crate) mod duration;
 pub(crate) mod hop_estimator;
 pub(crate) mod input_file;
 pub(crate) mod inputs;
+pub(crate) mod job_ages;
 pub(crate) mod job_control;
 pub(crate) mod job_inputs;
 pub(crate) mod job_list;

@@ -8,9 +8,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    CLUSTER_VERSION_5, CatalogRequest, CatalogResponse, ClusterResponse, HistoryState, JobCounts, JobEvent, JobNumber,
-    JobPhase, JobProgressMark, JobRecord, JobRequest, Request, RequestError, Response, RetentionSetting, RunPhase,
-    ShardId, ShardRequest,
+    CatalogRequest, CatalogResponse, ClusterResponse, HistoryState, JobCounts, JobEvent, JobNumber, JobPhase,
+    JobRecord, JobRequest, Request, RequestError, Response, RetentionSetting, RunPhase, ShardId, ShardRequest,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -18,6 +17,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
 use crate::environment::get_unix_time_ms;
+use crate::jobs::job_ages::JobAgeMeter;
 use crate::task_stream::unwrap_task;
 use crate::{
     Client, ClientError, ClientOptions, JobFilter, JobListing, JobOutcome, NodeStatusReader, Result, parse_duration,
@@ -142,32 +142,18 @@ impl Client {
         Ok(Duration::from_secs(own_seconds.saturating_sub(node_seconds.unwrap_or(own_seconds))))
     }
 
-    /// Like `list_expired_jobs`, but by the catalog's monotonic clock instead of dates.
-    async fn list_jobs_beyond_retention(&self, retention: Duration) -> Result<Vec<JobListing>> {
-        let (filter, mut old_jobs) = (JobFilter::default(), Vec::new());
-        for jobs in self.list_available_jobs(&filter).await?.chunks(JobProgressMark::BATCH_LENGTH_MAX) {
-            let ages = self.measure_job_ages(jobs).await?;
-            old_jobs.extend(
-                jobs.iter()
-                    .zip(ages)
-                    .filter(|&(job, age)| age >= retention || job.outcome == JobOutcome::Deleting)
-                    .map(|(job, _)| job.clone()),
-            );
-        }
-        self.select_deletable_jobs(old_jobs, &filter).await
-    }
-
-    async fn measure_job_ages(&self, jobs: &[JobListing]) -> Result<Vec<Duration>> {
-        let create_mark = |&JobCounts { launched_count, finished_count, last_result_at_ms, .. }: &JobCounts| {
-            JobProgressMark { launched_count, finished_count, last_result_at_ms }
-        };
-        let marks =
-            jobs.iter().map(|job| (job.record.number, job.counts.as_ref().map(create_mark).unwrap_or_default()));
-        let request = ShardRequest::Catalog(CatalogRequest::MeasureJobAges(marks.collect()));
-        match self.send_request(ShardId::METADATA, request).await? {
-            Response::Catalog(CatalogResponse::JobAges(ages)) => Ok(ages),
-            _ => Err(ClientError::unexpected_response("the ages of jobs")),
-        }
+    /// Like `list_expired_jobs`, but by a monotonic clock instead of dates.
+    async fn list_jobs_beyond_retention(
+        &self,
+        retention: Duration,
+        age_meter: &mut JobAgeMeter,
+    ) -> Result<Vec<JobListing>> {
+        let filter = JobFilter::default();
+        let jobs = self.list_available_jobs(&filter).await?;
+        let ages = age_meter.measure_ages(self, &jobs).await?;
+        let old_jobs =
+            jobs.into_iter().zip(ages).filter(|(job, age)| *age >= retention || job.outcome == JobOutcome::Deleting);
+        self.select_deletable_jobs(old_jobs.map(|(job, _)| job).collect(), &filter).await
     }
 
     /// Fails if a shard has not reported on one of the matching jobs.
@@ -281,6 +267,7 @@ pub async fn enforce_retention(node_address: String, options: ClientOptions) {
         status_reader: NodeStatusReader::new(&node_address, &options),
         check_interval: CHECK_INTERVAL,
         last_sweep_at: None,
+        age_meter: JobAgeMeter::default(),
         purges: JoinSet::new(),
         purges_by_job: HashMap::new(),
         purge_permits: Arc::new(Semaphore::new(CONCURRENT_DELETION_COUNT)),
@@ -298,6 +285,7 @@ struct Sweeper {
     /// Until the next check.
     check_interval: Duration,
     last_sweep_at: Option<Instant>,
+    age_meter: JobAgeMeter,
     /// A purge may take any time, so no sweep waits for one.
     purges: JoinSet<Result<()>>,
     purges_by_job: HashMap<String, AbortHandle>,
@@ -320,14 +308,10 @@ impl Sweeper {
         let RetentionSetting { duration, version } =
             client.request_retention(ShardRequest::Catalog(CatalogRequest::GetRetention)).await?;
         let Some(retention) = duration else { return Ok(()) };
-        if !client.is_version_active(CLUSTER_VERSION_5).await? {
-            return Ok(());
-        }
         self.check_interval = CHECK_INTERVAL.min(retention.max(CHECK_INTERVAL_MIN));
-        // A change of the leader loses the time since the last measurement.
-        client.measure_job_ages(&[]).await?;
+        JobAgeMeter::advance_clock(client).await?;
         if self.last_sweep_at.is_none_or(|time| time.elapsed() >= retention / SWEEPS_PER_RETENTION) {
-            let mut jobs = client.list_jobs_beyond_retention(retention).await?;
+            let mut jobs = client.list_jobs_beyond_retention(retention, &mut self.age_meter).await?;
             jobs.retain(|job| !self.purges_by_job.contains_key(&job.id));
             let records = stream::iter(jobs).map(|job| async move { client.expire_job(&job, Some(version)).await });
             let mut records = records.buffered(CONCURRENT_DELETION_COUNT);

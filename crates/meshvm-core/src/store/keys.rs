@@ -69,10 +69,6 @@ pub(crate) enum Space {
     Restore = 40,
     /// How long finished jobs are kept.
     Retention = 41,
-    /// The time for which leaders of the metadata shard have measured the ages of jobs.
-    RetentionClock = 183,
-    /// Job: its `JobProgressMark`, and the `RetentionClock` when that was first measured.
-    JobAge = 184,
     /// Job: empty. Absent for launches of format version 1, so that replaying them retains no input and no id.
     RetainsInputs = 42,
     /// Job: the latest Unix time, in microseconds, of its restored results, which are not in the order of their times.
@@ -141,6 +137,10 @@ pub(crate) enum Space {
     FeedData = 158,
     /// The number of a deleted job: its name.
     DeletedJob = 159,
+    /// The time for which leaders of the metadata shard have measured the ages of jobs.
+    RetentionClock = 183,
+    /// Job: its `JobProgressMark`, and the `RetentionClock` when that was first measured.
+    JobAge = 184,
 }
 
 #[inline(always)]

@@ -9,9 +9,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, join_all, select};
 use meshvm_client::{BackupCounts, Client, ClientError, JobFilter, RestoreOptions, VerifiedBackup, enforce_retention};
-use meshvm_protocol::{
-    CutScope, JobPhase, OperationRequest, RequestError, RestorePhase, RestoreRequest, ShardRequest,
-};
+use meshvm_protocol::{CutScope, JobPhase, OperationRequest, RequestError, RestorePhase, RestoreRequest, ShardRequest};
 use rand::seq::IndexedRandom;
 
 use super::command::{Command, CommandError};
