@@ -18,6 +18,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [The change feed](decisions/change-feed.md)
 - [Second reading of tests that were changed after they failed](decisions/changed-tests.md)
 - [Checking the promises from outside](decisions/chaos.md)
+- [One check of a directory for the client and the nodes](decisions/checked-directories.md)
 - [Children](decisions/children.md)
 - [Classes, special methods and the library in Python](decisions/classes.md)
 - [Typing CSV cells](decisions/client-csv.md)
@@ -363,7 +364,10 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1466: a corrupt compressed HTTP body or redirected file stored wrong rows before it failed](bugs/B1466-corrupt-compressed-body.md)
 - [B1467: the Arrow stream of another library was read unchecked](bugs/B1467-arrow-stream-of-another-library.md)
 - [B1468: a row ran twice if a digit followed the decimal in its id template](bugs/B1468-digit-after-a-decimal-id.md)
+- [B1469: a number in a CSV column that was empty in the first 8 MiB was stored as text](bugs/B1469-number-after-an-empty-sample.md)
 - [B147: A directory that returns after a recovery stalls the cluster](bugs/B147-directory-returns-after-recovery.md)
+- [B1470: the Parquet output of a combined value had no shape column](bugs/B1470-combined-value-without-shape.md)
+- [B1471: a row of `--inputs URL` ran twice with another scale of its decimal id](bugs/B1471-converted-ids-of-a-url.md)
 - [B148: a failed export replaced the previous one with a valid part](bugs/B148-failed-export-replaces-file.md)
 - [B149: flat JSON Lines and tables accepted mixed currencies](bugs/B149-flat-rows-mix-currencies.md)
 - [B150: the command that ended last lost its output](bugs/B150-output-of-later-run-lost.md)

@@ -56,7 +56,7 @@ ONLY_A, BOTH = {"a": {"n": 1}}, {"a": {"n": 1}, "b": {"n": 1}}
 DELETED_ROWS, NO_FILES = "may include deleted rows", "the directory has no files"
 DELTA_TABLE = {"_delta_log/0.json": "{}", "day=1/hour=2/a.jsonl": A}
 STREAM = {"x/a.jsonl": A, "y/b.jsonl": B, "_spark_metadata/0": format_stream_log("x/a.jsonl")}
-FIRST_PART, SECOND_PART = "part-0-tid-1-x.jsonl", "part-0-tid-2-x.jsonl"
+FIRST_PART, SECOND_PART = "part-0-tid-1-x.jsonl", "part-0-tid-2.jsonl"
 TRANSACTION = {FIRST_PART: A, "_started_1": "", "_committed_1": format_commit([FIRST_PART])}
 HEADER = "partition,key,n\n"
 
@@ -64,6 +64,7 @@ CASES = {
     "directory markers": Case({"a/": "", "a/a.jsonl": A, "b.parquet/": "", "c/": "", "_SUCCESS": ""}, ONLY_A),
     "only directory markers": Case({"day=1/": "", "day=2.csv/": "", "day=3.parquet/": ""}, {}, NO_FILES),
     "only empty parts": Case({"part-0.jsonl": "", "_SUCCESS": ""}),
+    "only an empty part of JSON": Case({"part-0.json": "", "_SUCCESS": ""}),
     "directory precedes a longer name": Case({"a/b.jsonl": format_row("a", 0), "a-fix.jsonl": A}, ONLY_A),
     "export": Case(create_export(), BOTH),
     "manifest with a byte order mark": Case(create_export(prefix="\ufeff", second=None), {}, "is missing or empty"),

@@ -361,6 +361,14 @@ def test_schema_that_the_c_data_interface_would_alter_is_refused(import_values):
                 import_values(source)
 
 
+def test_sorted_table_with_a_range_index_equals_that_of_another_data_frame(import_values):
+    """The contract of range indexes: no reader can give both tables the rows of their DataFrames."""
+    frames = [pandas.DataFrame({"key": keys}).rename_axis("position") for keys in (["b", "a"], ["a", "b"])]
+    sorted_table = pyarrow.table(frames[0]).sort_by("key")
+    assert sorted_table.equals(pyarrow.table(frames[1]), check_metadata=True)
+    assert import_values(sorted_table) == import_values(frames[1]) == [{"position": 0}, {"position": 1}]
+
+
 def test_stream_of_another_library_is_checked_like_a_table(import_values):
     class Wrapper:
         def __init__(self, column):

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import urllib.parse
 import urllib.request
+from decimal import Decimal
 from pathlib import Path
 
 import pandas
@@ -133,6 +134,31 @@ def test_empty_column_has_the_type_of_the_first_split_with_a_cell(address, direc
     assert assert_same_records(address, directory)[1]["1", "late"] == {"amount": 7, "label": "7", "note": "x"}
     (directory / "a.csv").write_text("\n".join(["p,k,amount,label,note", *rows, "1,late,text,,x"]))
     assert_same_error(address, directory, 'a.csv, line 9002: "text" does not have the type int')
+
+
+@pytest.mark.parametrize("empty_cell", ["", "NA"])
+def test_number_in_a_column_that_is_empty_in_the_sample_is_refused(address, directory, empty_cell):
+    path, rows = directory / "rows.csv", [f"1,{index},{empty_cell},{'x' * 1000}" for index in range(CSV_ROW_COUNT)]
+    path.write_text("\n".join(["p,k,refund,note", *rows, "1,late,text,x"]))
+    assert assert_same_records(address, path, "--null=NA")[1]["1", "late"]["refund"] == "text"
+    path.write_text("\n".join(["p,k,refund,note", *rows, "1,late,12.50,x"]))
+    assert_same_error(address, path, f'line {CSV_ROW_COUNT + 2}: "12.50" is in the column "refund"', "--null=NA")
+    _, records = assert_same_records(address, path, "--null=NA", "--column-type=refund=float")
+    assert [records["1", key]["refund"] for key in ("0", "late")] == [None, 12.5]
+
+
+def test_row_of_a_url_does_not_run_again_with_another_scale_of_its_id(client, directory):
+    program, job_id = directory / "_program.py", directory.name
+    program.write_text("def main(row):\n    return 0\n")
+
+    def count_new_programs(*amounts, **options):
+        pyarrow.parquet.write_table(pyarrow.table({"id": list(map(Decimal, amounts))}), directory / "ids.parquet")
+        return client.run(program, f"file://{directory}", job_id=job_id, **options).wait()["new_count"]
+
+    assert [count_new_programs("12.50"), count_new_programs("12.50")] == [1, 0]
+    with pytest.raises(MeshvmError, match="would run twice"):
+        count_new_programs("12.50", "0.125")
+    assert count_new_programs("0.125", add_programs=True) == 1
 
 
 def test_parquet_is_divided_into_row_groups(address, directory):

@@ -83,7 +83,7 @@ pub use jobs::result_groups::{ResultExample, ResultGroup, ResultGroups};
 pub use jobs::results::{CombineError, FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use jobs::retention::{Retention, enforce_retention};
 pub use jobs::run::list_launcher::{LAUNCH_CHUNK_LENGTH, LaunchSettings, ListLauncher, NewCounts};
-pub use jobs::run::node_launch::{InputCheckSummary, LAUNCH_STEP, LaunchPlan, LaunchSummary};
+pub use jobs::run::node_launch::{InputCheckReport, InputCheckSummary, LAUNCH_STEP, LaunchPlan, LaunchSummary};
 pub use jobs::run::{JobRun, RunEnding, RunProgress, RunSummary};
 pub use jobs::run_options::{JobRetry, RetryOptions, RunOptions, RunPlan};
 pub use jobs::schedule::ATTEMPT_TIMEOUT;

@@ -24,7 +24,7 @@ pub use input::{
     JsonLinesFile, LocalAccess, LocalTree, MANIFEST_NAME, ManifestEntry, NameDecimals, PREFIX_BYTES, Piece,
     PieceContext, PieceReport, QuoteStyle, ReadAhead, ReadQuota, RecordBatches, RowShape, Source, SourceList,
     TAIL_BYTES, THREAD_COUNT_MAX, Template, can_divide_csv, check_length, check_named_files, choose_division,
-    has_format_extension, is_export_part, is_marker, list_row_groups, locate_footer, map_spool_file, parse_column_type,
+    is_data_name, is_export_part, is_marker, list_row_groups, locate_footer, map_spool_file, parse_column_type,
     verify_checksum, write_masked_record,
 };
 pub use output::{

@@ -17,6 +17,9 @@ pub(crate) fn get_shape_title(column_title: &str) -> Option<&'static str> {
     match column_title {
         "value" => Some("_value_shape"),
         "writes" => Some("_writes_shape"),
+        "combined" => Some("_combined_shape"),
+        "before" => Some("_before_shape"),
+        "after" => Some("_after_shape"),
         _ => None,
     }
 }

@@ -62,6 +62,8 @@ pub(crate) struct UrlInputs {
     pub options: FileOptions,
     pub key: SubmissionKey,
     pub program_count: u64,
+    pub is_table: bool,
+    pub has_decimal_ids: bool,
 }
 
 /// Returns what `id` adds to the key of its submission, with wrapping.
@@ -287,12 +289,13 @@ impl Inputs {
     }
 
     pub(crate) fn is_table(&self) -> bool {
-        self.iter_files().any(|file| file.is_table)
+        self.iter_files().any(|file| file.is_table) || self.get_url_inputs().is_some_and(|inputs| inputs.is_table)
     }
 
     /// Whether ids have decimals whose number of fraction digits may depend on their column.
     pub(crate) fn has_scaled_ids(&self) -> bool {
         self.classify_decimals() != NameDecimals::None
+            || self.get_url_inputs().is_some_and(|inputs| inputs.has_decimal_ids)
     }
 
     pub(crate) fn classify_decimals(&self) -> NameDecimals {

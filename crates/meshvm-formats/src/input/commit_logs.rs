@@ -7,8 +7,7 @@ use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 
 use super::directories::{
-    CONTROL_FILE_BYTES_MAX, DirectoryListing, FileTree, get_file_name, get_parent, has_format_extension, is_marker,
-    refuse_path,
+    CONTROL_FILE_BYTES_MAX, DirectoryListing, FileTree, get_file_name, get_parent, is_data_name, is_marker, refuse_path,
 };
 use crate::Result;
 
@@ -29,7 +28,7 @@ const UPLOAD_SUFFIXES: [&str; 6] = [".tmp", ".part", ".partial", ".filepart", ".
 /// Fails for the name of a file that is still being written. With `is_named`, the user has chosen the file.
 pub(super) fn check_upload_name(path: &Path, is_named: bool) -> Result<()> {
     let name = get_file_name(path);
-    let has_suffix = |suffix: &&str| !is_named && name.strip_suffix(suffix).is_some_and(has_format_extension);
+    let has_suffix = |suffix: &&str| !is_named && name.strip_suffix(suffix).is_some_and(is_data_name);
     if name.ends_with(HADOOP_UPLOAD_SUFFIX) || UPLOAD_SUFFIXES.iter().any(has_suffix) {
         return Err(refuse_path(
             path,
@@ -192,7 +191,7 @@ impl<T> DirectoryListing<T> {
         {
             let name = get_file_name(path);
             // A vacuum deletes the markers of old transactions.
-            let id = name.split_once("-tid-").and_then(|(_, rest)| rest.split('-').next());
+            let id = name.split_once("-tid-").and_then(|(_, rest)| rest.split(['-', '.']).next());
             let is_committed = added_names.remove(name).is_some() || id.is_some_and(|id| !transaction_ids.contains(id));
             let problem = match (removed_names.contains(name), is_committed) {
                 (true, _) => "a _committed_ file beside it has removed this file",

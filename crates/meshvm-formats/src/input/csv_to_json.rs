@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::chunks::{Block, CHUNK_BYTES};
 use super::csv_columns::{CellFormat, ColumnType, Currency, find_non_numeric_outlier};
@@ -181,8 +182,7 @@ impl CsvBlocks {
 
     /// Returns the names of the columns whose type depends on the other files.
     pub(super) fn list_empty_titles(&self) -> Vec<String> {
-        let is_empty =
-            |column: &&Column| column.has_foreign_format || column.format.is_none() && column.has_stored_text;
+        let is_empty = |column: &&Column| column.has_foreign_format || self.schema.lacks_type(column);
         self.schema.payload_columns.iter().filter(is_empty).map(|column| column.name.clone()).collect()
     }
 
@@ -331,9 +331,8 @@ impl Schema {
                 && rows.iter().any(is_stored_as_text);
             column.sample = (cells.len() < PROVISIONAL_CELL_COUNT_MAX)
                 .then(|| line_numbers.into_iter().zip(cells.into_iter().map(str::to_owned)).collect());
-            if column.format.is_none()
-                && column.has_stored_text
-                && let Some(column_type) = find_type(&column.name).filter(|&found| found != ColumnType::Str)
+            if self.lacks_type(column)
+                && let Some(column_type) = find_type(&column.name)
             {
                 column.format = Some(CellFormat::adopt(column_type, self.options.decimal_separator));
                 (column.has_foreign_format, column.sample) = (true, None);
@@ -395,6 +394,32 @@ impl Schema {
             let (cell, line_number) = (truncate_text(cells[index]), line_numbers[index]);
             format!("{cell:?} on line {line_number} gives the column {name:?} the type {column_type}")
         }))
+    }
+
+    /// Whether neither an option nor a cell has given a type to `column`, which has a title and is no name.
+    fn lacks_type(&self, column: &Column) -> bool {
+        column.format.is_none()
+            && column.sample.is_some()
+            && self.row_lengths.is_some()
+            && !self.header.titles[column.index].is_empty()
+    }
+
+    /// Refuses a `cell` after the sample that would have given its column another type than text.
+    fn check_late_cell(&self, name: &str, cell: &str) -> Result<(), String> {
+        let format = CellFormat::infer(&[cell.trim()], None, self.options.decimal_separator, self.header.delimiter);
+        let column_type = format.map_or(ColumnType::Float, |format| format.column_type);
+        if column_type == ColumnType::Str || cell.trim().is_empty() {
+            return Ok(());
+        } else if let Some(has_late_cell) = &self.layout.deferred_refusal {
+            has_late_cell.store(true, Relaxed);
+            return Ok(());
+        }
+        Err(format!(
+            "{:?} is in the column {name:?}, whose cells in the first {} MiB are empty; pass its type, such as --column-type \
+             '{name}={column_type}' or '{name}=str'",
+            truncate_text(cell),
+            SAMPLE_BYTES >> 20
+        ))
     }
 
     /// Fixes each currency in file order, before blocks are converted in parallel.
@@ -469,6 +494,9 @@ impl Schema {
                 if changes_type { ", whose earlier cells were empty" } else { "" },
                 column.required_type.unwrap_or(ColumnType::Str)
             ));
+        }
+        if !cell.is_empty() && self.lacks_type(column) {
+            self.check_late_cell(name, cell)?;
         }
         match self.declared_types[column.index].is_some_and(ColumnType::is_numeric) {
             true => column.currency.check_cell(cell).map_err(|problem| format!("{problem} of the column {name:?}")),

@@ -61,9 +61,10 @@ pub(super) fn may_have_rows(path: &Path, length: u64) -> Result<bool> {
     Ok(length > 0 || format == Some(FileFormat::Parquet))
 }
 
-/// Whether the extension of `name` is that of a format with rows.
-pub fn has_format_extension(name: &str) -> bool {
-    matches!(infer_format(name), Ok(Some(_)))
+/// Whether the last component of `path` is typical of a file with rows, and so not of a directory.
+pub fn is_data_name(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or_default();
+    matches!(infer_format(name), Ok(Some(_))) || name.ends_with(".json") || name.starts_with("part-")
 }
 
 /// As in Hadoop and Spark: `_SUCCESS`, `_temporary` and `.part-0.crc` have no rows, but `_day=1` has.
@@ -118,7 +119,7 @@ impl<T> DirectoryListing<T> {
             };
             let marker_path = PathBuf::from_iter(file.path.iter().take(index + 1));
             let (name, length) = (get_file_name(&marker_path), if marker_path == file.path { file.length } else { 0 });
-            if length > 0 && name.starts_with('_') && has_format_extension(name) {
+            if length > 0 && name.starts_with('_') && matches!(infer_format(name), Ok(Some(_))) {
                 let path = directory.join(&marker_path);
                 listing.warnings.push(format!("{} is skipped, because its name starts with _", path.display()));
             }
@@ -148,9 +149,8 @@ impl<T> DirectoryListing<T> {
 
     /// Follows [`Self::check_files`], whose errors name a missing file.
     pub fn into_data_files(self) -> Result<Vec<DirectoryFile<T>>> {
-        // An empty object without an extension may stand for a directory.
-        if self.data_files.is_empty() && !self.empty_paths.iter().any(|path| has_format_extension(get_file_name(path)))
-        {
+        // An empty object with another name may stand for a directory.
+        if self.data_files.is_empty() && !self.empty_paths.iter().any(|path| is_data_name(get_file_name(path))) {
             return Err(refuse_path(&self.directory, NO_FILES_MESSAGE));
         }
         Ok(self.data_files)

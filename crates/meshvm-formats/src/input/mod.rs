@@ -53,9 +53,7 @@ pub use self::chunks::{Chunk, ChunkStream, JsonLines, JsonLinesFile, NameDecimal
 use self::compression::{COMPRESSION_SIGNATURES, open_compressed, spool_compressed};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
 use self::csv_to_json::{CsvBlocks, CsvPiece};
-pub use self::directories::{
-    DirectoryFile, DirectoryListing, FileTree, check_named_files, has_format_extension, is_marker,
-};
+pub use self::directories::{DirectoryFile, DirectoryListing, FileTree, check_named_files, is_data_name, is_marker};
 pub use self::export_manifest::{MANIFEST_NAME, ManifestEntry, is_export_part, verify_checksum};
 pub use self::local_files::{LocalAccess, LocalTree};
 pub use self::non_finite::write_masked_record;
@@ -219,7 +217,9 @@ impl Source {
         let (options, quota_share) = (options.clone(), self.quota_share.clone());
         spawn_conversion(move || {
             let (layout, first_line_number) = (self.create_layout(shape, &options)?, self.first_line_number);
+            let columns = self.columns.clone();
             let mut lines = self.convert_content(options, layout)?;
+            columns.name_conversion.get_or_init(|| (lines.is_table, lines.name_decimals));
             (lines.quota_share, lines.first_line_number) = (quota_share, first_line_number);
             Ok(consume(lines))
         })
@@ -230,6 +230,7 @@ impl Source {
         layout.path_columns.clone_from(&self.path_columns);
         layout.currencies = self.columns.currencies.get_or_init(|| layout.currencies).clone();
         layout.first_line_number = self.first_line_number;
+        layout.deferred_refusal.clone_from(&self.columns.deferred_refusal);
         self.columns.declared_columns.get_or_init(|| layout.declared_columns.clone());
         Ok(layout)
     }

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use encoding_rs::UTF_8;
@@ -24,8 +25,8 @@ use super::path_columns::parse_path_columns;
 use super::read_ahead::FileColumns;
 use super::text::{BYTE_ORDER_MARKS, TextReader};
 use super::{
-    ColumnType, Content, FileFormat, FileOptions, PARQUET_SIGNATURE, RowShape, Source, find_encoding, infer_format,
-    run_on_parser_stack,
+    ColumnType, Content, FileFormat, FileOptions, NameDecimals, PARQUET_SIGNATURE, RowShape, Source, find_encoding,
+    infer_format, run_on_parser_stack,
 };
 use crate::Result;
 
@@ -40,6 +41,12 @@ const WARNING_COUNT_MAX: usize = 20;
 const EMPTY_FLAG: &str = "\0empty ";
 const ABSENT_FLAG: &str = "\0absent ";
 const PRESENT_FLAG: &str = "\0present ";
+/// These have no column: the types are those of the whole input; a refusal waits for that; a file is a table; a name has a
+/// decimal.
+const WHOLE_FLAG: &str = "\0whole";
+const DEFERRED_FLAG: &str = "\0deferred";
+const TABLE_FLAG: &str = "\0table";
+const DECIMAL_FLAG: &str = "\0decimal";
 
 /// Where a file can be divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,12 +154,21 @@ impl PieceContext {
         self.iter_flagged_columns(EMPTY_FLAG).any(|column| {
             whole.iter_types(column).any(|column_type| column_type != ColumnType::Str)
                 && start.iter_types(column).next() != whole.iter_types(column).next()
-        })
+        }) || self.column_types.contains_key(DEFERRED_FLAG) && !start.column_types.contains_key(WHOLE_FLAG)
     }
 
     /// Takes the inferred types of the `whole` input.
     pub fn adopt_types(&mut self, whole: &Self) {
         self.column_types.extend(whole.column_types.clone().into_iter().filter(|(_, types)| !types.is_empty()));
+        self.set_flag(WHOLE_FLAG, "");
+    }
+
+    pub fn has_table(&self) -> bool {
+        self.column_types.contains_key(TABLE_FLAG)
+    }
+
+    pub fn has_decimal_names(&self) -> bool {
+        self.column_types.contains_key(DECIMAL_FLAG)
     }
 
     /// Yields a warning for each column of `--column-type` that no row has.
@@ -201,6 +217,11 @@ impl PieceReport {
             .extend(currencies.filter_map(|(index, currency)| Some((index, currency.get_name()?.to_owned()))));
         context.record_columns(&self.columns, &self.file_name);
         context.record_declared_columns(&self.columns);
+        let (is_table, decimals) = self.columns.name_conversion.get().copied().unwrap_or((false, NameDecimals::None));
+        let is_deferred = self.columns.deferred_refusal.as_ref().is_some_and(|is_deferred| is_deferred.load(Relaxed));
+        let flags =
+            [(DEFERRED_FLAG, is_deferred), (TABLE_FLAG, is_table), (DECIMAL_FLAG, decimals != NameDecimals::None)];
+        flags.into_iter().filter(|(_, is_set)| *is_set).for_each(|(flag, _)| context.set_flag(flag, ""));
         let (next_line_number, incomplete_bytes) = self.columns.csv_end.get().copied().unwrap_or((next_line_number, 0));
         context.line_count = next_line_number - 1;
         incomplete_bytes
@@ -222,13 +243,14 @@ impl Source {
         let currencies = OnceLock::from(Vec::from_iter((0..options.csv.column_types.len()).map(create_currency)));
         let first_types =
             context.column_types.iter().filter_map(|(column, types)| Some((column.clone(), types.first()?.0)));
+        let deferred_refusal = (!context.column_types.contains_key(WHOLE_FLAG)).then(Arc::default);
         Ok(Self {
             other_files: OtherFiles::Types(first_types.collect()),
             piece,
             first_line_number: context.line_count + 1,
             may_be_blank: is_in_directory,
             path_columns: parse_path_columns(Path::new(path)),
-            columns: Arc::new(FileColumns { currencies, ..FileColumns::default() }),
+            columns: Arc::new(FileColumns { currencies, deferred_refusal, ..FileColumns::default() }),
             ..Self::from_file(name, file)?
         })
     }

@@ -3,12 +3,13 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use super::csv_columns::{Currency, DeclaredColumn};
 use super::other_files::{LocalFiles, OtherFiles};
 use super::source_list::Member;
-use super::{ColumnType, PieceContext, Source, SourceList};
+use super::{ColumnType, NameDecimals, PieceContext, Source, SourceList};
 use crate::Result;
 use crate::conversion::Conversion;
 
@@ -26,7 +27,11 @@ pub(super) struct FileColumns {
     /// The titles of the other CSV columns, whose sampled cells are empty.
     pub(super) empty_titles: OnceLock<Vec<String>>,
     pub(super) declared_columns: OnceLock<Arc<[DeclaredColumn]>>,
-    /// About those types.
+    /// See [`RowLayout::deferred_refusal`](super::rows::RowLayout).
+    pub(super) deferred_refusal: Option<Arc<AtomicBool>>,
+    /// Whether the rows are those of a table, and the decimals of their names.
+    pub(super) name_conversion: OnceLock<(bool, NameDecimals)>,
+    /// About the types.
     pub(super) warnings: OnceLock<Vec<String>>,
     /// For a piece of a CSV file, the line number and the length of the incomplete row at its end.
     pub(super) csv_end: OnceLock<(u64, u64)>,

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use meshvm_document::{DocumentError, Item, encode_json_fields, encode_json_scalar_fields, read_item, read_map};
 
@@ -58,6 +59,8 @@ pub(super) struct RowLayout {
     /// The titles of the columns that this crate has widened from float32.
     pub(super) float32_titles: Vec<String>,
     pub(super) path_columns: Vec<PathColumn>,
+    /// Present while other files may still give a type to an empty CSV column. It is then set instead of refusing a cell.
+    pub(super) deferred_refusal: Option<Arc<AtomicBool>>,
     /// Above 1 for a later piece of a file.
     pub(super) first_line_number: u64,
 }
@@ -88,6 +91,7 @@ impl RowLayout {
             decimal_titles: Vec::new(),
             float32_titles: Vec::new(),
             path_columns: Vec::new(),
+            deferred_refusal: None,
             first_line_number: 1,
         })
     }

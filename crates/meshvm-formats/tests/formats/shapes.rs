@@ -26,6 +26,20 @@ fn infer_value_fields(records: &str) -> Fields {
 }
 
 #[test]
+fn each_column_with_values_of_users_has_its_shapes() {
+    for title in ["value", "writes", "combined", "before", "after"] {
+        let mut table = TableBuilder::new(TableKind::Results).unwrap();
+        table.write_lines(format!("{{\"{title}\":[{{\"a\":3}},{{\"a\":2.5,\"b\":null}}]}}\n").as_bytes()).unwrap();
+        let batch = table.finish().unwrap().next().unwrap().unwrap();
+        assert_eq!(
+            batch.column_by_name(&format!("_{title}_shape")).map(|shapes| shapes.null_count()),
+            Some(0),
+            "{title}"
+        );
+    }
+}
+
+#[test]
 fn field_keeps_its_numeric_type_whatever_other_fields_a_record_has() {
     let format_dict = |prefix: usize| String::from_iter((0..999).map(|key| format!(",\"{prefix}-{key}\":1")));
     let wide_value = format!(r#"{{"grams":1,"kg":1,"a":{{"":1{}}},"b":{{"":1{}}}}}"#, format_dict(0), format_dict(1));

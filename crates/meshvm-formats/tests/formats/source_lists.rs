@@ -59,6 +59,16 @@ async fn file_has_one_header_and_each_file_has_its_own() {
     }
 }
 
+/// The contract of pipes: a writer that dies within a row has sent the bytes of a valid file.
+#[tokio::test]
+async fn last_row_of_a_stream_needs_no_line_break() {
+    let expected = import_bytes(b"key,n\na,12\n", &create_options("p")).await;
+    assert_eq!(
+        (import_bytes(b"key,n\na,12", &create_options("p")).await, expected.0.lines().count()),
+        (expected.clone(), 1)
+    );
+}
+
 #[tokio::test]
 async fn files_are_listed_once_in_name_order_without_markers() {
     let directory = tempfile::tempdir().unwrap();

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_formats::{DirectoryFile, DirectoryListing, FileTree, check_named_files, has_format_extension};
+use meshvm_formats::{DirectoryFile, DirectoryListing, FileTree, check_named_files, is_data_name};
 use meshvm_protocol::Scheme;
 use serde::{Deserialize, Serialize};
 
@@ -73,7 +73,7 @@ impl Store {
         if Path::new(&object.name).iter().any(meshvm_formats::is_marker) {
             return Ok(false);
         }
-        Ok(!has_format_extension(&path) || self.find(&object.name).await?.is_none())
+        Ok(!is_data_name(&path) || self.find(&object.name).await?.is_none())
     }
 
     async fn list_local_inputs(&self, identifies_files: bool) -> Result<(Vec<InputFile>, Vec<String>)> {
@@ -99,7 +99,7 @@ impl Store {
                 let message = "is both an object with content and a directory; rename one of them";
                 return Err(Error::permanent(format!("{url} {message}")));
             }
-            (Ok(Some(object)), _) if has_content || has_format_extension(&url) => {
+            (Ok(Some(object)), _) if has_content || is_data_name(&url) => {
                 check_named_files(&tree, &[url.into()]).await?;
                 return Ok((vec![InputFile { object, checksum: None }], Vec::new()));
             }
@@ -109,7 +109,7 @@ impl Store {
         };
         let describe_file = async |object: ObjectInfo| {
             // `select_files` ignores the other markers by itself.
-            let is_marker = has_format_extension(&object.name) && self.is_directory_marker(&object).await?;
+            let is_marker = is_data_name(&object.name) && self.is_directory_marker(&object).await?;
             let (path, length) = (object.name.clone().into(), object.byte_count);
             Result::<_>::Ok((!is_marker).then_some(DirectoryFile { path, length, checksum: None, handle: object }))
         };

@@ -46,7 +46,18 @@ pub struct LaunchSummary {
     pub new_count: u64,
 }
 
-/// The summary of `OperationKind::InputCheck`, whose plan is the `FileOptions`.
+/// The summary of `OperationKind::InputCheck`, whose plan is the `FileOptions`. A node of cluster version 4 reports only `summary`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InputCheckReport {
+    #[serde(flatten)]
+    pub summary: InputCheckSummary,
+    /// Whether the ids are converted from cells.
+    #[serde(default)]
+    pub is_table: bool,
+    #[serde(default)]
+    pub has_decimal_ids: bool,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct InputCheckSummary {
     pub program_count: u64,
@@ -61,11 +72,17 @@ impl Client {
     pub async fn check_url_inputs(&self, url: StorageUrl, options: FileOptions) -> Result<Inputs> {
         let start_time = Instant::now();
         let started = self.start_operation(OperationKind::InputCheck, Some(url.clone()), &options, None).await?;
-        let InputCheckSummary { program_count, id_hash, warnings } =
-            self.follow_operation(started, false).await?.parse_summary()?;
+        let InputCheckReport {
+            summary: InputCheckSummary { program_count, id_hash, warnings },
+            is_table,
+            has_decimal_ids,
+        } = self.follow_operation(started, false).await?.parse_summary()?;
         warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
         let key = id_hash.parse().map(SubmissionKey).map_err(|_| ClientError::unexpected_response("a hash of ids"))?;
-        Ok(Inputs::from_url(UrlInputs { url, options, key, program_count }, start_time.elapsed()))
+        Ok(Inputs::from_url(
+            UrlInputs { url, options, key, program_count, is_table, has_decimal_ids },
+            start_time.elapsed(),
+        ))
     }
 }
 

@@ -40,6 +40,9 @@ impl Comparison<'_> {
         if self.may_add_programs || !(is_earlier || self.inputs.has_scaled_ids()) {
             return Ok(());
         }
+        if self.inputs.get_url_inputs().is_some() {
+            return self.check_url_submission(job).await;
+        }
         let (mut new_ids, mut other_ids) = (FxHashSet::from_iter(self.inputs.iter_ids()), FxHashSet::default());
         let decimals = self.inputs.classify_decimals();
         let mut visit_id = |id: &String| {
@@ -71,6 +74,19 @@ impl Comparison<'_> {
         Err(ClientError::InvalidArgument(format!(
             "job {:?} has other program ids, and not {id:?}. {cause}; those rows would run twice. No program was \
              launched. Omit the rows that the job has run, which `job results` lists, and pass --add-programs.",
+            job.name
+        )))
+    }
+
+    /// The client does not have the ids of a URL, so it knows only whether `job` has exactly these.
+    async fn check_url_submission(&self, job: &JobRecord) -> Result<()> {
+        if self.client.find_submission(&job.name, self.opening.key).await?.is_some() {
+            return Ok(());
+        }
+        Err(ClientError::InvalidArgument(format!(
+            "job {:?} has other program ids. They may come from the same rows, with another scale of a decimal column or by \
+             the conversion of an earlier release; those rows would run twice. No program was launched. Run a local copy of \
+             the files, whose ids can be compared, or omit the rows that the job has run and pass --add-programs.",
             job.name
         )))
     }

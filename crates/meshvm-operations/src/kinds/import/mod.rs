@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_client::{ImportPlan, UrlImportSummary};
+use meshvm_formats::PieceContext;
 use meshvm_protocol::{RequestError, ShardId};
 use meshvm_workload::DatasetPart;
 
@@ -46,7 +47,7 @@ pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<UrlImportSum
     })?;
     let record_count = rows.count_rows();
     coordinator.client.checkpoint_large_import(record_count).await;
-    Ok(UrlImportSummary { record_count, replaced_row_count, warnings: rows.list_warnings() })
+    Ok(UrlImportSummary { record_count, replaced_row_count, warnings: rows.merge_findings().list_warnings() })
 }
 
 /// The valid rows of an operation's input, on the nodes that have parsed them.
@@ -78,11 +79,11 @@ impl StagedRows {
         self.splits.iter().map(|split| split.row_count).sum()
     }
 
-    pub(super) fn list_warnings(&self) -> Vec<String> {
+    pub(super) fn merge_findings(&self) -> PieceContext {
         let mut findings = Boundary::default().context;
         findings.add_warnings(&self.listing_warnings);
         self.splits.iter().for_each(|split| findings.merge_findings(&split.end.context));
-        findings.list_warnings()
+        findings
     }
 
     /// Runs one task for the rows of each data shard, and parses the splits again that a task misses.

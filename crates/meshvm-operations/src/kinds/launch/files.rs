@@ -3,8 +3,8 @@
 
 use futures_util::stream;
 use meshvm_client::{
-    ClientError, InputCheckSummary, LAUNCH_CHUNK_LENGTH, LAUNCH_STEP, ListLauncher, NewCounts, ShardListWriter,
-    SortedEntries, hash_program_id,
+    ClientError, InputCheckReport, InputCheckSummary, LAUNCH_CHUNK_LENGTH, LAUNCH_STEP, ListLauncher, NewCounts,
+    ShardListWriter, SortedEntries, hash_program_id,
 };
 use meshvm_protocol::{BATCH_BYTES, JobNumber, Launch, ShardId, ShardIdList, decode_record_key};
 use serde::{Deserialize, Serialize};
@@ -16,14 +16,12 @@ use crate::error::{Error, Result};
 use crate::kinds::import::{MissingSplits, ShardRows, StagedRows};
 use crate::task::{Task, TaskContext};
 
-pub(crate) async fn check_inputs(coordinator: &Coordinator) -> Result<InputCheckSummary> {
+pub(crate) async fn check_inputs(coordinator: &Coordinator) -> Result<InputCheckReport> {
     let mut rows = StagedRows::stage_input(coordinator, None).await?;
     let (_, id_hash) = check_rows(coordinator, &mut rows, None).await?;
-    Ok(InputCheckSummary {
-        program_count: rows.count_rows(),
-        id_hash: id_hash.to_string(),
-        warnings: rows.list_warnings(),
-    })
+    let (program_count, findings) = (rows.count_rows(), rows.merge_findings());
+    let summary = InputCheckSummary { program_count, id_hash: id_hash.to_string(), warnings: findings.list_warnings() };
+    Ok(InputCheckReport { summary, is_table: findings.has_table(), has_decimal_ids: findings.has_decimal_names() })
 }
 
 pub(super) async fn launch_files(coordinator: &Coordinator, open: &mut OpenSubmission) -> Result<Vec<NewCounts>> {
