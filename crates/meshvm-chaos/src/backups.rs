@@ -90,24 +90,34 @@ fn read_job_output(name: &str, clients: &Clients<'_>) -> Result<JobOutput> {
     Ok(output)
 }
 
+/// Starts another cluster of three nodes, and returns it with its clients.
+pub(crate) fn start_small_cluster<'a>(
+    shard_count: Option<u32>,
+    clients: &Clients<'a>,
+    options: &ChaosOptions,
+) -> Result<(LocalCluster, Clients<'a>)> {
+    let cluster_options = ClusterOptions { shard_count, ..ClusterOptions::new(3) };
+    let cluster = LocalCluster::start_temporary(&options.executable, clients.scope, cluster_options)?;
+    let target = Clients {
+        addresses: cluster.nodes().iter().map(|node| node.address.clone()).collect(),
+        executables: clients.executables.clone(),
+        credentials: None,
+        repeat_prefix: String::new(),
+        deadline: Default::default(),
+        history: Default::default(),
+        ..*clients
+    };
+    target.set_timeout(options.timeout);
+    Ok((cluster, target))
+}
+
 /// Restores each backup into a new cluster with another shard count, in which one node is killed.
 pub(crate) fn restore_backups(clients: &Clients<'_>, options: &ChaosOptions) -> Result<()> {
     let rounds =
         Vec::from_iter(clients.lock_history().backup_rounds.iter().map(|round| (round.name.clone(), round.uses_url)));
     for (index, (name, uses_url)) in rounds.iter().enumerate() {
         let shard_count = Some(1 + (options.seed.wrapping_add(3 * index as u64) % 7) as u32);
-        let cluster_options = ClusterOptions { shard_count, ..ClusterOptions::new(3) };
-        let cluster = LocalCluster::start_temporary(&options.executable, clients.scope, cluster_options)?;
-        let target = Clients {
-            addresses: cluster.nodes().iter().map(|node| node.address.clone()).collect(),
-            executables: clients.executables.clone(),
-            credentials: None,
-            repeat_prefix: String::new(),
-            deadline: Default::default(),
-            history: Default::default(),
-            ..*clients
-        };
-        target.set_timeout(options.timeout);
+        let (cluster, target) = start_small_cluster(shard_count, clients, options)?;
         let source = if *uses_url { prepare_url(name, &target)? } else { name.clone() };
         thread::scope(|scope| {
             let restore = scope.spawn(|| retry_command::<Value>(&target, &format!("restore {source} --json"), 0, drop));

@@ -17,6 +17,7 @@
 //! | `trees` | The workload with children, which it also undoes |
 //! | `combining`, `calls` | The workloads with `--combine` and with start timeouts |
 //! | `sorted_imports`, `url_inputs` | Large imports through a client, and jobs with `--inputs URL` |
+//! | `recoveries` | A recovery and a restore in a cluster of their own |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
 mod backups;
@@ -34,6 +35,7 @@ mod lines;
 mod load;
 mod options;
 mod peer_blocker;
+mod recoveries;
 mod reference;
 mod repeats;
 mod report;
@@ -74,6 +76,7 @@ use crate::workload::Workload;
 
 /// A cluster has zones if each gets two nodes.
 const ZONE_COUNT: usize = 3;
+const RECOVERY_SHARD_COUNT: u32 = 4;
 const CHECKPOINT_OPTION: &str = "--checkpoint-log-size";
 /// With a node's default, a run would end before its first checkpoint, and so before any merge of record files.
 const CHECKPOINT_LOG_SIZE: &str = "4MiB";
@@ -157,6 +160,16 @@ fn check_promises(
     (options.print_progress)("restoring the backups");
     record_timeout(backups::restore_backups(clients, options), &mut report.problems)?;
 
+    let mut recovery_outcome = None;
+    if matches!(options.target, Target::Local { .. }) {
+        (options.print_progress)("recovering another cluster");
+        let (cluster, target) = backups::start_small_cluster(Some(RECOVERY_SHARD_COUNT), clients, options)?;
+        let rng = load::derive_rng(options.seed, "recovery");
+        let outcome = recoveries::run_recovery(&cluster, &target, options.timeout, rng);
+        recovery_outcome = Some(outcome.map_err(|error| format!("{error:#}")));
+        cluster.kill()?;
+    }
+
     (options.print_progress)("checking the history");
     let history = clients.lock_history();
     report.summarize_history(clients.workload, &history);
@@ -173,6 +186,7 @@ fn check_promises(
         check_loop_outcome(Promise::UrlImportsAreExact, history.url_import_outcome.as_ref(), "imports"),
         check_loop_outcome(Promise::SortedImportsAreExact, history.sorted_import_outcome.as_ref(), "imports"),
         check_loop_outcome(Promise::UrlInputsRunOnce, history.url_job_outcome.as_ref(), "jobs"),
+        check_loop_outcome(Promise::RecoveryRevivesNothing, recovery_outcome.as_ref(), "operations ended"),
     ]);
     report.verdicts.push(backups::check_backup_rounds(&history.backup_rounds));
     report.verdicts.push(trees::check_tree_rounds(&history.tree_rounds));

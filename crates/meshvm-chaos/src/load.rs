@@ -52,7 +52,7 @@ const ROUND_WORKLOADS: [(&str, RunRound); 4] =
     [("undo-", run_undo_round), ("tree", run_tree_round), ("combined", run_combined_round), ("calls", run_call_round)];
 
 /// Returns an independent generator for each `stream`.
-fn derive_rng(seed: u64, stream: impl Hash) -> SmallRng {
+pub(crate) fn derive_rng(seed: u64, stream: impl Hash) -> SmallRng {
     SmallRng::seed_from_u64(BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, stream)))
 }
 

@@ -105,6 +105,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::LowerEpochsStoreNothing => "A superseded import stores no row",
         Promise::UrlImportsAreExact => "A URL is imported whole or not at all",
         Promise::SortedImportsAreExact => "A sorted import stores each last row",
+        Promise::RecoveryRevivesNothing => "A recovery revives no operation",
         Promise::UrlInputsRunOnce => "Each input at a URL runs once",
         Promise::RestoredProgramsContinueOnce => "Restored programs continue once",
         Promise::TreesRunOnce => "Each child runs exactly once",

@@ -16,14 +16,20 @@ use crate::undo::{SPIN_COUNT, export_values, read_output};
 const ROOT_COUNT: usize = 30;
 const PAUSE_DURATION: Duration = Duration::from_secs(1);
 
-/// Runs one job, whose partitions and files start with `name`, and adds its verdict to the history.
-pub(crate) fn run_tree_round(name: &str, clients: &Clients<'_>, mut rng: SmallRng) -> Result<()> {
-    let job = TreeJob::generate(name, ROOT_COUNT, SPIN_COUNT, &mut rng);
+/// Writes the files of a job, whose partitions and files start with `name`, and returns it with the command that runs it.
+pub(crate) fn write_tree_job(name: &str, clients: &Clients<'_>, rng: &mut SmallRng) -> Result<(TreeJob, String)> {
+    let job = TreeJob::generate(name, ROOT_COUNT, SPIN_COUNT, rng);
     clients.write_lines(&format!("{name}.py"), [SOURCE.to_owned()].into_iter())?;
     let lines = job.iter_inputs().map(|(id, input)| json!({"id": id, "input": input}).to_string());
     clients.write_lines(&format!("{name}.jsonl"), lines)?;
     let placement = if rng.random() { "auto" } else { "fetch" };
     let command_line = format!("run {name}.py --inputs {name}.jsonl --gas {} --placement {placement}", job.gas_budget);
+    Ok((job, command_line))
+}
+
+/// Runs one job, and adds its verdict to the history.
+pub(crate) fn run_tree_round(name: &str, clients: &Clients<'_>, mut rng: SmallRng) -> Result<()> {
+    let (job, command_line) = write_tree_job(name, clients, &mut rng)?;
     // Some trees fail, which makes the exit code 1.
     let predictions: Vec<Value> = read_output(clients, &format!("{command_line} --dry-run"), 1)?;
     read_output::<Value>(clients, &format!("{command_line} --job-id {name} --detach --json"), 0)?;

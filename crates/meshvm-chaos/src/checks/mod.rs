@@ -39,6 +39,7 @@ pub enum Promise {
     UrlImportsAreExact,
     SortedImportsAreExact,
     UrlInputsRunOnce,
+    RecoveryRevivesNothing,
     RestoredProgramsContinueOnce,
     TreesRunOnce,
     ValuesAreCombinedOnce,
