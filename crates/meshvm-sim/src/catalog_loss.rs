@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use meshvm_protocol::ShardId;
-use rand::Rng;
 
 use crate::simulation::Simulation;
 use crate::{FaultKind, Mode, Violation};
@@ -25,7 +24,7 @@ impl Simulation<'_> {
             return Ok(());
         }
         // With three nodes, the data shards would lose the retries too.
-        if scenario.node_count > 3 && context.get_scheduler().random.random() {
+        if scenario.node_count > 3 && (scenario.seed / 4).is_multiple_of(2) {
             let round = context.generate_retried_round(scenario.seed);
             self.finish_clients(context.launch_retried_round(&round))?;
             self.roll_back_catalog(context.run_retries(&round))?;
