@@ -239,7 +239,10 @@ impl<'a> Injector<'a> {
                 if kind == FaultKind::Wipe { target.wipe() } else { self.restore_old_copy(target) }?;
                 self.restart_nodes([target], duration)?;
                 // Without a shard on other disks, a restart beside the unrepaired disk would need the operator.
-                if cluster.nodes().len() == REPLICA_COUNT { self.wait_for_confirmation() } else { Ok(()) }
+                if cluster.nodes().len() == REPLICA_COUNT {
+                    cluster.wait_until_healthy(self.recovery_timeout)?;
+                }
+                Ok(())
             }
             FaultKind::RollbackBesideRestart => {
                 let second_target = peers().choose(&mut self.rng).expect("a node has peers");

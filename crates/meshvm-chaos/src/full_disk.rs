@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use meshvm_protocol::NodeId;
 
+const FILE_PREFIX: &str = "free-bytes-";
+
 /// For each node, a file with the most bytes that it finds free. A node notices a change within a heartbeat interval.
 pub struct DiskFiller {
     directory: PathBuf,
@@ -27,7 +29,13 @@ impl DiskFiller {
         crate::peer_blocker::replace_file(&self.get_path(node), content)
     }
 
+    /// Also counts the limits that have been removed.
+    pub(crate) fn has_limited_any_node(&self) -> Result<bool> {
+        let mut entries = fs_err::read_dir(&self.directory)?.flatten();
+        Ok(entries.any(|entry| entry.file_name().to_string_lossy().starts_with(FILE_PREFIX)))
+    }
+
     fn get_path(&self, node: impl Display) -> PathBuf {
-        self.directory.join(format!("free-bytes-{node}"))
+        self.directory.join(format!("{FILE_PREFIX}{node}"))
     }
 }

@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use serde_json::json;
 
+use crate::DiskFiller;
 use crate::clients::{Clients, RETRY_DELAY, retry_command};
 use crate::lines::Record;
 use crate::url_exports::{add_location, run_operation};
@@ -71,6 +72,8 @@ fn import_file(
         {
             return Ok(status);
         }
+        let has_fault = DiskFiller::new(clients.scope.directory()).has_limited_any_node()?;
+        ensure!(has_fault, "no fault has filled a disk, but an import has ended as {}", json!(status));
         attempt_index += 1;
         thread::sleep(RETRY_DELAY);
     }
