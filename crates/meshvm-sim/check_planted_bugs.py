@@ -67,13 +67,17 @@ def build_workspace(workspace: Path, edited_sources: dict[Path, str], bugs: list
     copy_sources(workspace, edited_sources)
     selections = (" ".join(bug.test_targets if bug.test_name else SIMULATOR_TARGETS) for bug in bugs)
     targets = {target for selection in selections for target in re.findall(r"--lib|--test \S+", selection)}
-    command = ["cargo", "test", "--no-run", "--workspace", "--message-format=json-render-diagnostics"]
+    command = ["cargo", "test", "--no-run", "--workspace", "--message-format=json"]
     environment = {**os.environ, "CARGO_TARGET_DIR": str(workspace / "target")}
     command += " ".join(sorted(targets)).split()
     build = subprocess.run(command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
+    reports = [json.loads(line) for line in build.stdout.splitlines()]
     if build.returncode != 0:
-        sys.exit(build.stderr)
-    artifacts = (artifact for artifact in map(json.loads, build.stdout.splitlines()) if artifact.get("executable"))
+        # The edits cause hundreds of warnings.
+        diagnostics = (report["message"] for report in reports if report["reason"] == "compiler-message")
+        errors = (diagnostic["rendered"] for diagnostic in diagnostics if diagnostic["level"] == "error")
+        sys.exit("".join(errors) or build.stderr)
+    artifacts = (report for report in reports if report.get("executable"))
     tests = [(Path(a["manifest_path"]).parent, Path(a["executable"])) for a in artifacts if a["profile"]["test"]]
     return Build(workspace / "target/debug/meshvm-sim", tests)
 

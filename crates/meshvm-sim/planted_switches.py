@@ -18,6 +18,8 @@ FUNCTION = re.compile(
     r"(?:(?P=indent)(?: .*|[^;\n]*[^;{\n])\n)*?(?P=indent)(?:[^ \n].*)?\{$))(?P<body>(?:\n.*)*?)\n(?P=indent)\}$",
     re.MULTILINE,
 )
+# Any other semicolon in a signature ends a declaration without a body.
+ARRAY_SEMICOLON = re.compile(r";(?= [\w:]+\])")
 
 
 @dataclass(frozen=True)
@@ -53,11 +55,12 @@ def create_switches(repository: Path, name: str, bug: Bug) -> list[Switch] | Non
         path = locate_source(edit)
         source = (repository / path).read_text()
         start, end = find_edit(source, edit).span()
-        function = next((f for f in FUNCTION.finditer(source) if f.start("body") <= start < end <= f.end("body")), None)
+        functions = FUNCTION.finditer(ARRAY_SEMICOLON.sub(",", source))
+        function = next((f for f in functions if f.start("body") <= start < end <= f.end("body")), None)
         if function is None or re.search(r"->.*\bimpl\b", function["signature"], re.DOTALL):
             return None
         key = (path, function.start("body"))
-        bodies[key] = apply_edit(bodies.get(key, function["body"]), edit)
+        bodies[key] = apply_edit(bodies.get(key, source[function.start("body") : function.end("body")]), edit)
     return [Switch(name, path, offset, body) for (path, offset), body in bodies.items()]
 
 

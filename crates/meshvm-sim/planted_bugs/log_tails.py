@@ -95,7 +95,7 @@ BUGS = {
         "first_group_commit_of_a_segment_syncs_the_sync_marker",
         "writer.rs",
         "self.sync_marker.sync_position(self.position)?;",
-        "self.sync_marker.write_position(self.position)?;",
+        "self.sync_marker.advance_position(self.position)?;",
         PROCESS_TESTS,
     ),
     "idle-log-is-not-synced": plant_in_log(
