@@ -381,6 +381,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1543: `meshvm chaos` waits for pins that cannot exist](bugs/B1543-chaos-waits-for-pins-that-cannot-exist.md)
 - [B155: A recovery after a total loss reuses an incarnation](bugs/B155-reused-incarnation.md)
 - [B156: `restore` accepts a damaged `backup.json`](bugs/B156-damaged-backup-manifest.md)
+- [B1560: The audit misses a lost transfer that a later one has overtaken](bugs/B1560-audit-misses-an-overtaken-transfer.md)
 - [B157: a merge from a DataFrame set other rows' fields to null](bugs/B157-dataframe-merge-erases-fields.md)
 - [B158: a surviving node refuses the calls of a job that was forgotten and created again](bugs/B158-forgotten-job-blocks-calls.md)
 - [B159: an idle client did not find the members that replaced all it knew](bugs/B159-idle-client-ignores-addresses.md)

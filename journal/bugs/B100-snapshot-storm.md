@@ -6,6 +6,5 @@
   follower lacked only because it waited for a checkpoint. The snapshot filled its memtables again, so its other shards fell
   behind.
 - **Fix:** A leader keeps the entries that a live follower lacks, up to one checkpoint interval of log.
-- **Test:** `slow_checkpoints_do_not_cause_snapshots_for_ever`, with unchanged timeouts. Seeds change with the code, so
-  `scripted/snapshots.rs` has the settings of both as scenarios. Each fails without the fix.
+- **Test:** `scripted/snapshots.rs` has the settings of both seeds as scenarios, with unchanged timeouts. Each fails without the fix.
 - **Cost:** Up to 1 GiB of log instead of 256 MiB while a live follower lags.

@@ -5,5 +5,5 @@
 - **Cause:** The two lasting voters of a joint configuration pin each other, which also excludes the live voter that has led. One of them was copying a snapshot from that node, and now dropped its chunks.
   The source stayed alive, and each repeated request restarted the timeout for its replacement. So the replica ignored the new leader's offer, and that leader could commit nothing.
 - **Fix:** A replica cancels a download whose source its pin excludes.
-- **Tests:** `pin_ends_a_download_from_an_excluded_source`, `move_with_a_snapshot_survives_the_death_of_its_joiner`.
+- **Test:** `pin_ends_a_download_from_an_excluded_source`.
 - **Open:** Such pins still depose a healthy leader that is leaving or joining. The shard paused for 2 s in this seed.

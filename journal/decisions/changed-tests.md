@@ -347,7 +347,7 @@ A second reader accepted these. Every seed that ran the last phase before still 
 | `some_seeds_lose_a_retry_that_has_written` reached its case in 1 of 200 seeds | `retry_that_has_written_and_that_the_catalog_loses_is_not_repeated` has four runs, all of which must lose the retry, with the same checks. The last phase now generates its own job, instead of requiring that a random round had failures, so more random seeds run it too. |
 | `old_release_stops_before_the_leader_adopts_the_activation` ran seed 20589 | It asserted only that some old release stops, and failed when the schedule moved. `old_release_on_an_empty_disk_stops_after_the_activation` has 16 runs, of which 7 had such a stop. |
 
-The tests of seeds 4043, 5033, 7209, 20043, 41937 and 93715 assert only their scenarios, or that some round has run. They may have lost the schedule that found their bug.
+The tests of seeds 4043, 5033, 7209, 20043, 41937 and 93715 asserted only their scenarios, or that some round had run. They have been [replaced](#tests-that-replayed-a-seed).
 
 ## Further workloads of `meshvm chaos`
 
@@ -390,3 +390,67 @@ The reader wrote none of these changes. Seed 70 was traced on the old workload, 
 | At most 8 pauses of a job (5d50dfec) | Accepted: the test was wrong, and the stall hides no product bug. The last `run` ended at 33.5 s. In the following 30 s only the loop of pauses ran, and each of its commands succeeded unless the simulator killed it. The check of stalls counts none of them as progress. The 30 s and the checks of each pause are unchanged. |
 | The feed is not compared after `--timeout` (131dda4f) | Accepted. The outcome of the feed is then an error, not a success. |
 | The preview of a stop that runs out of gas (f95c2033) | Accepted: the checker was wrong. A node runs the stop on the whole partition, which has the program's earlier entries, and the old copy lacked them. The preview still has to run out of gas, with the same usage apart from the gas. The saved history was not replayed again. |
+
+## The second reading for cluster version 5
+
+The reader wrote none of these changes, and compared each with its commit. A verdict is by reading unless it names a planted bug.
+
+### Earlier changes that had no second reader, or were accepted as weaker
+
+| Change | Verdict |
+|---|---|
+| The simulator's check of rollbacks excused one missing node (2568e2c5) | Weaker, and gone with its mechanism. No node is excused. |
+| `missing_nodes.rs` and `power-cut-without-node` (2568e2c5) | Replaced. The lockstep tests have the default settings, and require that no shard serves. |
+| The sizes of the simulator's sorted imports (6ba4b55f) | Accepted. It changed a workload that exceeded the time limit, but no check. The simulator has no import of thousands of runs. |
+| The simulator's restore waits for the catalog (452ca0f4) | Accepted, and stricter: within the promise, a stalled catalog now fails the run. |
+| The machine of an unanswered join starts (29e9fb9c) | Accepted. The check has lost an exception. A member that never starts after a recovery is not simulated. |
+| `is_balanced` (8df395c9, 49681780) | Accepted. With equal weights it is the old condition, and both exceptions are rules of the placement that have their own tests. |
+| `slow-node` stops its node for 180 ms instead of 135 ms (6cb2a2fe) | Accepted. The fault asserts no detection, and ends after 14 s in any case. The simulator throttles with periods from 30 ms on. |
+| The small window of the stopped import (a6956324) | Restored earlier, by a third case with the default window. |
+| No latency for `sweep` (ffc9c5d2), the gateway groups (e8fe3318), the launch notice (13a68814) | Accepted. The first requires that no latency is reported, the second runs the default again, and the third also requires the exit status. |
+| `outage_waits_for_a_new_voter_that_has_lost_its_disk` | Accepted. Its condition is the simulator's own, and can only prevent a false alarm. |
+| A task of any operation reset the stall timeout (196381d5) | Restored earlier, by the timeout per operation. |
+| A refusal for a full disk was accepted at any time (6fca541d) | Tightened. The simulator requires that a fault has filled the named disk, and that the refusal reports less than the reserve. `meshvm chaos` requires that a `full-disk` fault has begun. Neither limits how long a refusal may outlast the fault; the lockstep tests do. |
+| The idle checkpoints of most of five seeds (619df3ce) | Restored. `each_idle_node_stores_its_deletions_in_one_checkpoint` requires exactly one checkpoint of each node, and catches `idle-node-keeps-its-deletions`. |
+
+### Changes since 66d9ce06
+
+| Change | Verdict |
+|---|---|
+| `wipe` and `rollback` wait on three nodes (B1334) | The wait is right, because a fault beside the unrepaired disk exceeds the promises. But it ran `cluster accept-disks` if a shard asked for that, which one lost disk must never need. It now only waits. |
+| A rollback's preparation waits for health | Accepted. Its kill could meet an unrepaired disk of the previous round. |
+| `restart-while-pinned` counts the dead node's shards in each poll | Accepted. If the count were too low, the restart would find no pin, and the fault would fail. |
+| `power-cut-without-node` waits for a stall of all shards | Accepted, and stricter on four nodes. It observes one moment; `missing_nodes.rs` requires that the stall lasts. |
+| `power-cut` tears one of a segment's two headers | Accepted. The log's end is still uncertain. |
+| The workloads of `meshvm chaos` report their timeouts | Accepted. A timeout still fails the run. |
+| The simulator runs version 5, and upgrades from 4 | Accepted. No check has changed, and the upgrade now crosses real differences. Version 4 runs only before the activation, in 12 of 37 seeds. |
+| `revocation_reaches_…` expects map 3, and `nothing_is_rebuilt_…` an unchanged map | Accepted. Both are exact, and the second also notices a map whose proposer has died. |
+| `init_completes_an_init_that_a_power_cut_has_interrupted` | Accepted, with the same assertions. It does not cover a power cut after the activation and before the end of `cluster init`. |
+| `omit_skipped_fields` in the golden test | Accepted. A released field that becomes skipped still differs, and a skipped variant is not omitted. A skipped first field raises a false alarm. |
+| `RESTORE_IN_PLACE` renames the write stamp back | Accepted. A block-level snapshot does so, and the old command has its own test. |
+| The test of a segment's creation, and the errors of two foundings | Accepted. The first has four cases instead of one. The texts no longer say which founding is earlier, which the lockstep test checks by their ids. |
+| `shard_restarts_from_a_lagging_replica_…` passes `--forget-jobs` | Accepted. It loses two disks of the metadata shard, and its assertions are the same. |
+| The overtaken restore, in the simulator and on processes | Accepted, and stricter: it must succeed, and write nothing. |
+| The oracle of `random_interleavings.rs` | Accepted. It requires more conflicts, and allows a `delete` the false conflicts after a scan that it allowed a `put`. |
+| The level of `bench atomic-conflict` lasts for a least count (B1388) | Accepted. The test is unchanged. |
+
+### Tests that replayed a seed
+
+Each replacement fails with the planted bug beside it.
+
+| Seeds | Replacement | Planted bug |
+|---|---|---|
+| 7209 (B803) | `backup_leaves_a_replica_whose_disk_hangs` | `task-waits-for-a-hanging-disk` |
+| 20043 (B805) | `pin_ends_a_download_from_an_excluded_source` | `download-outlasts-the-exclusion-of-its-source` |
+| 4043 (B806) | `delayed_undo_leaves_no_plan_of_a_deleted_job` | `delayed-undo-plans-a-purged-job` |
+| 5033 (B807) | `cut_from_before_a_recovery_cannot_be_read` | `late-request-opens-a-cut-after-a-recovery` |
+| 41937, 93715 (B100) | `live_followers_that_wait_for_checkpoints_copy_no_snapshot` | `log-of-a-live-follower-is-deleted` |
+
+The first versions of two replacements passed with their bugs. A disk that hung before the backup did not reach the wait for a checkpoint, and a later rule had made the fix of B806 redundant.
+
+### The classifier of rollbacks
+
+It called the audit's own comparisons, so it excused whatever those missed. It now reads the raw ledgers and watermarks of the disks, and compares every transfer itself (`rollback_evidence.rs`). Writing that comparison
+found [B1560](../bugs/B1560-audit-misses-an-overtaken-transfer.md). It still takes a replica's floor, and what a node has logged, from the core.
+
+A rollback without evidence no longer excuses an exceeded budget or an unhealthy node. It still excuses the other promises in every shard, because a repeated program carries its effects everywhere.

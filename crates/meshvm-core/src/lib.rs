@@ -55,7 +55,9 @@ pub use self::io::{
     StoreWrite, Timestamp,
 };
 pub use self::metrics::COUNTER_DESCRIPTIONS;
-pub use self::node::{Checkpoint, Effects, Input, Node, NodeCall, PinStatus, Startup, WorkerEvent};
+pub use self::node::{
+    Checkpoint, Effects, Input, LedgerContents, Node, NodeCall, PinStatus, Startup, WatermarkContents, WorkerEvent,
+};
 pub use self::stop::{PageRequest, StopTask, TaskResult, install_panic_hook};
 pub use self::store::keys::list_record_prefixes;
 pub use self::store::{LegacyRecords, RecordFiles, RecordPage, RecordWriter, StoreState};

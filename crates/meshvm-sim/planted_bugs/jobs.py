@@ -17,6 +17,14 @@ BUGS = {
         (Edit("leader/jobs/purge.rs", "check_decisions_arrived(&[job], locks)?;", ""),),
         test_name="purge_waits_for_the_decision_of_a_finished_program",
     ),
+    # Either rule suffices.
+    "delayed-undo-plans-a-purged-job": Bug(
+        (
+            Edit("jobs/job_control.rs", "again. if !job.retries.is_empty() {", "again.\nif false {", "meshvm-client"),
+            Edit("leader/requests/jobs.rs", "shard.ledger.job_flags.has_purge(job))", "job != job)"),
+        ),
+        test_name="delayed_undo_leaves_no_plan_of_a_deleted_job",
+    ),
     "purge-before-the-last-result": plant(
         "leader/jobs/purge.rs", "|| progress.finished_count() < progress.get_final_result_count()", ""
     ),

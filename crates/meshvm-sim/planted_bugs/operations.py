@@ -35,6 +35,10 @@ BUGS = {
     "export-keeps-files-of-lost-cut": plant_in_worker(
         "kinds/export.rs", "remove_other_files(coordinator, &files).await?;", ""
     ),
+    "task-waits-for-a-hanging-disk": Bug(
+        (Edit("pinned_shard.rs", "if start_time.elapsed() >= CHECKPOINT_TIMEOUT", "if false", "meshvm-operations"),),
+        test_name="backup_leaves_a_replica_whose_disk_hangs",
+    ),
     "late-write-is-kept": plant_with_test(
         "store/mod.rs",
         "if is_staged && store.lease",

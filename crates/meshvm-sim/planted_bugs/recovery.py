@@ -130,8 +130,23 @@ BUGS = {
         self.unverified_shards.remove(&shard);
         self.has_intact_witness = true;""",
     ),
-    "audit-ignores-contradictions": plant_in_audit(
-        "recovery/audit.rs", "find_contradiction(&evidence, map_version)", "find_contradiction(&[], map_version)"
+    "audit-ignores-contradictions": Bug(
+        (
+            Edit(
+                "recovery/audit.rs",
+                "find_contradiction(&evidence, map_version)",
+                "find_contradiction(&[], map_version)",
+            ),
+        ),
+        test_name="acknowledgement_of_a_lost_transfer_contradicts_its_destination",
+    ),
+    "audit-compares-only-the-last-acknowledgement": Bug(
+        (Edit("recovery/evidence.rs", "first_sequence..last_sequence", "first_sequence..0"),),
+        test_name="acknowledgement_of_a_lost_transfer_contradicts_a_destination_that_has_a_later_one",
+    ),
+    "overtaken-transfer-counts-as-lost": Bug(
+        (Edit("recovery/evidence.rs", "Some(sequence) < last_sequence &&", "false &&"),),
+        test_name="overtaken_transfer_is_no_evidence_after_a_power_cut",
     ),
     "recovery-reuses-serials": plant_in_recovery(
         "state/incarnation.rs", "ledger.next_serial = incarnation.get_first_number();", ""

@@ -24,6 +24,21 @@ BUGS = {
             ),
         )
     ),
+    "log-of-a-live-follower-is-deleted": Bug(
+        (
+            Edit(
+                "node/checkpoint.rs",
+                "compact(pinned_index, follower_position)",
+                "compact(pinned_index, retained_position)",
+            ),
+        ),
+        test_name="live_followers_that_wait_for_checkpoints_copy_no_snapshot",
+        test_targets=("--package", "meshvm-sim", "--test", "scripted"),
+    ),
+    "idle-node-keeps-its-deletions": Bug(
+        (Edit("node/checkpoint.rs", "has_garbage || has_many_tombstones(replicas)", "has_garbage"),),
+        test_name="each_idle_node_stores_its_deletions_in_one_checkpoint",
+    ),
     "voting-after-disk-loss": plant(
         "raft/group.rs",
         "rejoin: Some(Rejoin::new(nonce, context.disk.log.0.borrow().has_uncertain_tail())),",

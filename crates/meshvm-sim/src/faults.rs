@@ -240,6 +240,7 @@ impl Simulation<'_> {
             FaultKind::SlowDisk(delay) => machine.sync_delay = (delay, until),
             FaultKind::ThrottleCpu(period) => machine.throttle_period = (period, until),
             FaultKind::FullDisk(sixteenth_count) => {
+                self.filled_nodes.insert(node);
                 let free_bytes = self.scenario.disk_reserve_bytes.unwrap_or(0) / 16 * u64::from(sixteenth_count);
                 machine.disk_capacity = (disk.image.measure_bytes() + free_bytes, until);
             }

@@ -23,6 +23,7 @@ mod read_monitor;
 mod replacements;
 mod request_kinds;
 mod restore_run;
+mod rollback_evidence;
 mod rollbacks;
 mod scenario;
 mod scheduler;

@@ -164,6 +164,11 @@ impl Machine {
         }
     }
 
+    #[cfg(test)]
+    pub(crate) fn is_writing_checkpoint(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.checkpoint.is_some())
+    }
+
     /// Moves the process and a copy of the disk to another machine, and returns that.
     pub(crate) fn detach_process(&mut self) -> Self {
         self.map_version_max = self.map_version_max.max(self.get_map().map_or(0, |map| map.version));

@@ -12,6 +12,7 @@ use meshvm_protocol::{Epoch, NodeId, ReplicaRecoveryState, ShardId};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use crate::rollback_evidence::{find_contradiction, lacks_watermark};
 use crate::simulation::Simulation;
 use crate::violation::require;
 use crate::{Fault, FaultKind, Mode, Scenario, Target, Violation};
@@ -94,7 +95,7 @@ fn list_old_voters(shard: ShardId, copies: &BTreeMap<NodeId, Node>) -> Vec<NodeI
     let is_old = |voter: &NodeId| {
         let own_configurations = latest.values().filter(|configuration| configuration.has_voter(*voter));
         let mut peers = own_configurations.flat_map(|configuration| configuration.iter_voters());
-        peers.any(|peer| copies.get(voter).zip(copies.get(&peer)).is_some_and(|(own, peer)| own.lacks_watermark(peer)))
+        peers.any(|peer| copies.get(voter).zip(copies.get(&peer)).is_some_and(|(own, peer)| lacks_watermark(own, peer)))
     };
     let configuration = latest.get(&shard).filter(|configuration| configuration.joiner.is_none());
     configuration.into_iter().flat_map(|configuration| configuration.voters).filter(is_old).collect()
@@ -180,7 +181,7 @@ impl Simulation<'_> {
             let replica = list_replicas(copy)
                 .into_iter()
                 .find(|replica| replica.shard == shard && replica.floor > applied && replica.floor.0 == applied.0);
-            let contradiction = copies[&leader].find_contradiction(shard, copy).expect("a copy of a disk is readable");
+            let contradiction = find_contradiction(&copies[&leader], shard, copy);
             Some((id, contradiction.or(replica.map(|replica| format!("the floor {:?}", replica.floor)))?))
         })
     }

@@ -75,6 +75,42 @@ pub struct Scenario {
     pub outage: Option<(NodeId, FaultKind)>,
 }
 
+/// Four nodes with default settings and a reliable network, without jobs or faults.
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            mode: Mode::WithinPromise,
+            node_count: 4,
+            zone_count: 0,
+            disk_reserve_bytes: None,
+            data_shard_count: 4,
+            partition_count: 4,
+            config: Config::default(),
+            network: NetworkConditions::RELIABLE,
+            step_duration_max: Duration::from_micros(100),
+            sync_duration_max: Duration::from_millis(2),
+            checkpoint_duration_max: Duration::from_millis(5),
+            has_lying_disks: false,
+            has_client_rounds: false,
+            has_backup: false,
+            has_undo_rounds: false,
+            has_late_requests: false,
+            uses_gateways: false,
+            shares_inputs: false,
+            planned_count: 0,
+            outage: None,
+            operations: Vec::new(),
+            move_fault_duration: None,
+            upgrade_time: None,
+            transactions: Default::default(),
+            jobs: Vec::new(),
+            faults: Vec::new(),
+            heal_time: Duration::ZERO,
+        }
+    }
+}
+
 impl Scenario {
     pub(crate) fn is_faultless(&self) -> bool {
         self.faults.is_empty()

@@ -11,7 +11,9 @@ use futures::StreamExt;
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use meshvm_core::{Effects, FatalError, Input, Lane, Node, PeerMessage, RequestId};
-use meshvm_protocol::{ClusterId, ClusterMap, INSTALLED_CLUSTER_VERSION, NodeId, NodeStatus, ReplicaRole};
+use meshvm_protocol::{
+    ClusterId, ClusterMap, INSTALLED_CLUSTER_VERSION, NodeId, NodeStatus, ReplicaRole, RequestError, Response,
+};
 use rand::Rng;
 use twox_hash::XxHash3_64;
 
@@ -103,7 +105,7 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
 }
 
 /// Also returns the history, and whether a shard has had a rollback without evidence.
-fn run_cluster(
+pub(crate) fn run_cluster(
     scenario: &Scenario,
     is_tracing: bool,
     run_phases: impl FnOnce(&mut Simulation<'_>) -> Result<(), Violation>,
@@ -125,7 +127,7 @@ fn run_cluster(
     }
     result.map_err(|violation| Violation {
         follows_undetectable_rollback: simulation.rollbacks.has_undetectable_rollback
-            && violation.promise != Promise::RollbacksAreDetected,
+            && violation.promise.depends_on_committed_entries(),
         ..violation
     })?;
     let mut counters = simulation.counters;
@@ -172,6 +174,8 @@ pub(crate) struct Simulation<'a> {
     pub(crate) replacement: Option<Replacement>,
     /// The nodes that have had two processes at once.
     pub(crate) replaced_nodes: BTreeSet<NodeId>,
+    /// The nodes that have had a `FaultKind::FullDisk`.
+    pub(crate) filled_nodes: BTreeSet<NodeId>,
     /// The faults that wait for a message.
     pub(crate) armed_faults: Vec<Fault>,
     pub(crate) has_exceeded_promise: bool,
@@ -208,6 +212,7 @@ impl<'a> Simulation<'a> {
             partitions: Partitions::default(),
             replacement: None,
             replaced_nodes: BTreeSet::new(),
+            filled_nodes: BTreeSet::new(),
             armed_faults: Vec::new(),
             has_exceeded_promise: false,
             has_restart_during_loss: false,
@@ -583,6 +588,10 @@ impl<'a> Simulation<'a> {
             let call_id = self.get_machine(sender).close_request(id);
             let call_id =
                 call_id.ok_or_else(|| violation!(ResponsesAreValid, "node {sender} answered {id:?} twice"))?;
+            if let Response::Error(RequestError::DiskFull(disk)) = &response {
+                let is_full = self.filled_nodes.contains(&disk.node) && disk.free_bytes < disk.reserve_bytes;
+                require!(is_full, ResponsesAreValid, "node {sender} refused a request for {disk:?}, which is not full");
+            }
             self.encode_and_hash(&response);
             let scheduler = &mut *self.context.get_scheduler();
             scheduler.trace_event(format_args!("call {} <- {sender}: {response:?}", call_id.0));

@@ -39,12 +39,19 @@ pub enum Promise {
     NodesStayHealthy,
 }
 
+impl Promise {
+    /// Whether a shard that serves without some of its committed entries can break the promise.
+    pub(crate) fn depends_on_committed_entries(self) -> bool {
+        !matches!(self, Self::RollbacksAreDetected | Self::NodesStayHealthy | Self::BudgetsHold)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{promise:?}: {description}")]
 pub struct Violation {
     pub promise: Promise,
     pub description: String,
-    /// Before the violation, a shard lost committed entries of which no disk had evidence.
+    /// Before the violation, a shard lost committed entries of which no disk had evidence, and the promise depends on those.
     pub follows_undetectable_rollback: bool,
 }
 

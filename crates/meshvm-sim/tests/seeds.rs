@@ -145,46 +145,6 @@ fn acknowledgement_before_fsync_is_caught() {
     assert!(promises.any(|promise| matches!(promise, Promise::NoProgramIsLost | Promise::WritesApplyOnce)));
 }
 
-/// Their followers wait for a checkpoint most of the time, and their leaders retain only a few bytes of log.
-#[test]
-fn slow_checkpoints_do_not_cause_snapshots_for_ever() {
-    for seed in [41937, 93715] {
-        let config = Scenario::from_seed(seed, Mode::WithinPromise).config;
-        assert!(config.memory_budget_bytes < 10_000 && config.retained_log_bytes < 1000, "seed {seed} has {config:?}");
-        run_seed(seed, Mode::WithinPromise);
-    }
-}
-
-/// The second backup prefers the replicas that the first one has read, and the disk of one hangs for good.
-#[test]
-fn backup_leaves_a_replica_whose_disk_hangs() {
-    let scenario = Scenario::from_seed(7209, Mode::WithinPromise);
-    assert!(scenario.has_backup && matches!(scenario.outage, Some((_, FaultKind::StallDisk))), "{scenario:?}");
-    run_seed(7209, Mode::WithinPromise);
-}
-
-/// A joiner dies while a voter copies a snapshot from the leaving leader, which the pins of the other two then exclude.
-#[test]
-fn move_with_a_snapshot_survives_the_death_of_its_joiner() {
-    let scenario = Scenario::from_seed(20043, Mode::WithinPromise);
-    let scenario = Scenario { has_backup: true, has_undo_rounds: true, has_late_requests: true, ..scenario };
-    assert!(matches!(scenario.outage, Some((_, FaultKind::Crash))) && !scenario.operations.is_empty(), "{scenario:?}");
-    run_scenario(&scenario, false).unwrap();
-}
-
-/// A copy of an undo's request arrives between the purges of a job and of its retry.
-#[test]
-fn delayed_undo_leaves_no_plan_of_a_deleted_job() {
-    assert!(run_seed(4043, Mode::WithinPromise).counters.keys().any(|name| name.starts_with("job rounds")));
-}
-
-/// The cut outlasts the recovery, but its running programs do not.
-#[test]
-fn backup_takes_a_new_cut_after_a_recovery() {
-    assert!(Scenario::from_seed(5033, Mode::BeyondPromise).has_backup);
-    assert!(run_seed(5033, Mode::BeyondPromise).counters.keys().any(|name| name.starts_with("recovered")));
-}
-
 /// Hash tables and tokio draw their seeds once per process.
 #[test]
 fn seed_replays_in_another_process() {

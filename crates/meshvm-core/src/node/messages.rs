@@ -260,11 +260,19 @@ impl Node {
                 }
                 let response =
                     AuditResponse::new(nonce, &shards, first_witness, replicas, &self.raft_services, context);
-                context.send(sender, Body::AuditResponse(response))
+                context.send(sender, response.into_body(replicas, context))
             }
             Body::AuditResponse(response) => {
-                self.auditor.handle_response(sender, response, replicas, &self.raft_services, context)?
+                self.auditor.handle_response(sender, response, None, replicas, &self.raft_services, context)?
             }
+            Body::AuditResponseWithGaps(response, overtaken) => self.auditor.handle_response(
+                sender,
+                response,
+                Some(overtaken),
+                replicas,
+                &self.raft_services,
+                context,
+            )?,
             Body::WatermarkQuery(query) => {
                 let is_rolled_back = self.raft_services.watermarks.detect_rollback(&query.watermarks, &context.disk);
                 context.send(sender, Body::WatermarkAnswer { query, is_rolled_back })

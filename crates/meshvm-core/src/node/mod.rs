@@ -33,6 +33,7 @@ pub use self::checkpoint::Checkpoint;
 use self::checkpoint::{Checkpointer, replace_store};
 pub use self::driver_interface::{Effects, Input};
 use self::idle::IdleDetector;
+pub use self::inspection::{LedgerContents, WatermarkContents};
 use self::mtu_check::MtuCheck;
 use self::prefetch::Delivery;
 pub use self::startup::Startup;

@@ -13,16 +13,18 @@
 //! Otherwise it waits for `meshvm cluster accept-disks` or `meshvm cluster recover`. One round serves all shards that a
 //! node leads, and one answer covers many replicas of a node, so the traffic follows the node count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use meshvm_protocol::{AcceptanceError, AuditState, DiskAcceptance, NodeId, RequestError, Response, ShardId};
+use meshvm_protocol::{
+    AcceptanceError, AuditState, CLUSTER_VERSION_5, DiskAcceptance, NodeId, RequestError, Response, ShardId,
+};
 
 use super::round::Round;
 use crate::context::Context;
 use crate::error::Result;
 use crate::raft::RaftServices;
 use crate::replica::{Audit, Replica};
-use crate::wire::{AuditResponse, Body, WatermarkQuery};
+use crate::wire::{AuditResponse, Body, Evidence, OvertakenTransfer, WatermarkQuery};
 
 /// The pairs of an audited shard and a witness in one response. This bounds its size, and the delay of heartbeats.
 const PAIR_COUNT_MAX: usize = 1 << 16;
@@ -82,6 +84,7 @@ impl Auditor {
         &mut self,
         sender: NodeId,
         AuditResponse { nonce, first_witness, map_version, evidence, watermarks, next_witness }: AuditResponse,
+        overtaken: Option<BTreeSet<OvertakenTransfer>>,
         replicas: &mut Replicas,
         raft_services: &RaftServices,
         context: &mut Context,
@@ -89,7 +92,8 @@ impl Auditor {
         let Some(round) = self.round.as_mut().filter(|round| round.nonce == nonce) else { return Ok(()) };
         for replica in replicas.values_mut() {
             if replica.get_audit().is_some()
-                && let Some(proof) = replica.find_contradiction(&evidence, map_version)?
+                && let Some(proof) = (replica.find_contradiction(&evidence, map_version)?)
+                    .or_else(|| replica.find_lost_earlier_transfer(&evidence, overtaken.as_ref()?))
             {
                 replica.report_regression(&proof, raft_services, context);
             }
@@ -149,6 +153,15 @@ impl AuditResponse {
         let (evidence, next_witness) = (evidence.collect(), witnesses.next().map(|(&shard, _)| shard));
         let watermarks = raft_services.watermarks.table.clone();
         Self { nonce, first_witness, map_version: context.map.version, evidence, watermarks, next_witness }
+    }
+
+    pub(crate) fn into_body(self, replicas: &Replicas, context: &Context) -> Body {
+        if context.cluster_version < CLUSTER_VERSION_5 {
+            return Body::AuditResponse(self);
+        }
+        let list_overtaken = |evidence: &Evidence| replicas[&evidence.witness].list_overtaken_transfers(evidence);
+        let overtaken = self.evidence.iter().flat_map(list_overtaken).collect();
+        Body::AuditResponseWithGaps(self, overtaken)
     }
 }
 

@@ -2,7 +2,7 @@
 //! `meshvm_protocol::RecoveryPlan`).
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use meshvm_protocol::{Incarnation, JobNumber, RecoveryStep, ShardId};
 
@@ -21,6 +21,21 @@ impl Ledger {
     pub(crate) fn is_obsolete(&self, FencingToken { id, transfer, .. }: &FencingToken) -> bool {
         self.is_consumed(*id)
             || (self.is_abandoned(transfer.program.job) && !matches!(transfer.kind, TransferKind::Decision { .. }))
+    }
+
+    pub(crate) fn iter_consumed(&self) -> impl Iterator<Item = TransferId> {
+        let sets = self.consumed.iter();
+        sets.flat_map(|(&source, sequences)| sequences.iter().map(move |sequence| TransferId { source, sequence }))
+    }
+
+    /// Yields those of `sequences` that the shard has not consumed from `source`.
+    pub(crate) fn iter_unconsumed(&self, source: ShardId, sequences: Range<u64>) -> impl Iterator<Item = u64> {
+        let (consumed, mut next_sequence) = (self.consumed.get(&source), sequences.start);
+        std::iter::from_fn(move || {
+            let sequence = consumed.map_or(next_sequence, |consumed| consumed.find_next_missing(next_sequence));
+            next_sequence = sequence + 1;
+            (sequence < sequences.end).then_some(sequence)
+        })
     }
 
     pub(crate) fn get_last_consumed(&self, source: ShardId) -> Option<u64> {

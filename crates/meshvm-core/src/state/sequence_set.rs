@@ -15,6 +15,16 @@ impl SequenceSet {
         self.0.get(self.0.partition_point(|range| range.end <= sequence)).is_some_and(|range| range.start <= sequence)
     }
 
+    /// Returns the least sequence from `start` on that the set lacks.
+    pub(super) fn find_next_missing(&self, start: u64) -> u64 {
+        let range = self.0.get(self.0.partition_point(|range| range.end <= start));
+        range.filter(|range| range.start <= start).map_or(start, |range| range.end)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().cloned().flatten()
+    }
+
     pub(super) fn get_last(&self) -> Option<u64> {
         Some(self.0.last()?.end - 1)
     }
@@ -54,6 +64,8 @@ mod tests {
             let (mut set, mut expected) = (SequenceSet::default(), RangeSet::new());
             for sequence in sequences {
                 prop_assert_eq!(set.contains(sequence), expected.contains(&sequence));
+                let missing = expected.gaps(&(sequence..u64::MAX)).next().map(|gap| gap.start);
+                prop_assert_eq!(Some(set.find_next_missing(sequence)), missing);
                 prop_assert_eq!(set.insert(sequence), !expected.contains(&sequence));
                 expected.insert(sequence..sequence + 1);
                 prop_assert_eq!(encode(&set), encode(&expected));

@@ -26,6 +26,14 @@ impl AuditResponse {
     }
 }
 
+/// A transfer of `witness` that `audited` has not acknowledged, although it has acknowledged a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct OvertakenTransfer {
+    pub witness: ShardId,
+    pub audited: ShardId,
+    pub sequence: u64,
+}
+
 /// What one replica has applied. Any replica can contradict a shard, but only a leader can confirm one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Evidence {

@@ -1,5 +1,6 @@
 //! Messages between nodes.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use meshvm_protocol::{Epoch, FoundingId, JobNumber, NodeId, RecoveryHistory, Sha
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::audit::AuditResponse;
+use super::audit::{AuditResponse, OvertakenTransfer};
 use super::delegation::{DelegateMessage, DelegateRequest, UpdateCause};
 use super::disk_space::SpaceEstimate;
 use super::gateway::GatewayMessage;
@@ -184,6 +185,8 @@ pub(crate) enum Body {
     },
     /// Answers a message with an earlier cluster version.
     VersionNotice,
+    /// Replaces `AuditResponse` from cluster version 5 on. It lists all overtaken transfers of the witnesses.
+    AuditResponseWithGaps(AuditResponse, BTreeSet<OvertakenTransfer>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -337,6 +340,9 @@ impl Body {
                 Body::RunAhead(message) => message.estimate_bytes(),
                 Body::MtuProbe { padding, .. } => padding.len(),
                 Body::AuditResponse(response) => response.estimate_bytes(),
+                Body::AuditResponseWithGaps(response, overtaken) => {
+                    response.estimate_bytes() + overtaken.len() * size_of::<OvertakenTransfer>()
+                }
                 _ => 0,
             }
     }
@@ -485,7 +491,7 @@ impl PeerMessage {
             Body::Gateway(_) => "gateway",
             Body::RunAhead(message) => message.get_kind(),
             Body::Membership(_) => "membership",
-            Body::AuditRequest { .. } | Body::AuditResponse(..) => "audit",
+            Body::AuditRequest { .. } | Body::AuditResponse(..) | Body::AuditResponseWithGaps(..) => "audit",
             Body::WatermarkQuery(_) | Body::WatermarkAnswer { .. } => "watermark_check",
         }
     }

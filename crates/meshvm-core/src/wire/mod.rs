@@ -14,7 +14,7 @@ mod raft;
 mod run_ahead;
 mod watermark;
 
-pub(crate) use self::audit::{AuditResponse, Evidence, Exchange, LeaderEvidence};
+pub(crate) use self::audit::{AuditResponse, Evidence, Exchange, LeaderEvidence, OvertakenTransfer};
 pub(crate) use self::delegation::{
     Assignment, Batch, BatchBase, CacheReader, CommittedStop, CopyRequest, CopyUpdate, CopyVersion, DelegateMessage,
     DelegateRequest, DelegatedStop, JobLoad, PreparedStop, RefreshRequest, RefreshResponse, Rejection, Renewal,

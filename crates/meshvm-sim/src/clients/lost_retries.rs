@@ -17,7 +17,7 @@ use crate::violation::require;
 pub(super) const REPLICATION_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct RetriedRound {
-    round: JobRound,
+    pub(super) round: JobRound,
     /// The id of a `run --retry-failed` whose programs fail again. The retry that writes is then one of that job.
     separate_retry: Option<String>,
 }

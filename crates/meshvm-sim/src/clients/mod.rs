@@ -25,6 +25,8 @@ mod process;
 mod records;
 mod recovery;
 mod restores;
+#[cfg(test)]
+mod sequence_tests;
 mod settings;
 mod transactions;
 mod trees;

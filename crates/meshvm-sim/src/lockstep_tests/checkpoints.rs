@@ -1,4 +1,4 @@
-//! A checkpoint that does not finish, while the log still syncs.
+//! A checkpoint that does not finish while the log still syncs, and the checkpoints of idle nodes.
 
 use meshvm_core::CHECKPOINT_STALL_TIMEOUT;
 use meshvm_protocol::{Record, RecordRequest, RecordResponse};
@@ -103,4 +103,28 @@ fn leader_stays_while_the_checkpoints_of_all_replicas_hang() {
     test.import_batches(&[]);
     let replica = test.get_replica(leader);
     assert!(has_stalled_checkpoint(&replica) && replica.leader == Some(leader), "{replica:?}");
+}
+
+#[test]
+fn each_idle_node_stores_its_deletions_in_one_checkpoint() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    cluster.run_stop("for index in range(100): put(str(index), index)");
+    cluster.force_checkpoints();
+    let count_idle_checkpoints = |cluster: &mut Cluster| {
+        let get_counts = |cluster: &mut Cluster| {
+            ALL_NODES
+                .map(|id| cluster.get_member(id).node.as_ref().unwrap().get_status().counters["checkpoints_written"])
+        };
+        let earlier_counts = get_counts(cluster);
+        // A node is idle after 30 s.
+        for _ in 0..7 {
+            cluster.run_for(Duration::from_secs(5), |_, _, _| true);
+            cluster.write_checkpoints(&ALL_NODES);
+        }
+        let counts = get_counts(cluster);
+        [0, 1, 2].map(|index| counts[index] - earlier_counts[index])
+    };
+    cluster.run_stop("for index in range(100): delete(str(index))");
+    assert_eq!(count_idle_checkpoints(&mut cluster), [1; 3]);
+    assert_eq!(count_idle_checkpoints(&mut cluster), [0; 3]);
 }

@@ -3,6 +3,7 @@
 use meshvm_protocol::{AcceptanceOptions, AuditState, DiskAcceptance};
 
 use super::*;
+use crate::rollback_evidence::lacks_watermark;
 
 /// Shares other shards with the three nodes of the shard that loses a write.
 const OBSERVER: NodeId = JOINER;
@@ -152,7 +153,7 @@ fn rejoin_returns_the_watermarks_that_the_old_disk_has_relayed() {
     let (mut cluster, _) = lose_import_with_one_observed_disk();
     cluster.run_for(SETTLING_TIME, |_, _, message| message.kind() != "audit");
     let [witness, old_node] = [0, 1].map(|index| cluster.members[index].node.as_ref().unwrap());
-    assert!(old_node.lacks_watermark(witness));
+    assert!(lacks_watermark(old_node, witness));
 }
 
 /// The contract: a position that was lost before the import says nothing about it. Without the import, this is one old
@@ -175,7 +176,7 @@ fn rollback_is_silent_if_only_an_earlier_position_of_one_disk_was_observed() {
         cluster.get_member(OBSERVER).node = observer;
         ROLLED_BACK_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, &images));
         let [old_node, witness] = [0, 3].map(|index| cluster.members[index].node.as_ref().unwrap());
-        assert!(old_node.lacks_watermark(witness));
+        assert!(lacks_watermark(old_node, witness));
         cluster.start_node(VOTER);
         (0..2).for_each(|_| cluster.run_connected());
         cluster.assert_all_shards_serve();

@@ -21,8 +21,7 @@ use std::time::Duration;
 use meshvm_core::Config;
 use meshvm_protocol::{Budget, NodeId, Placement};
 use meshvm_sim::{
-    Fault, FaultKind, JobEnding, JobPlan, Mode, NetworkConditions, ProgramInput, ProgramKind, Scenario, Target,
-    run_scenario,
+    Fault, FaultKind, JobEnding, JobPlan, Mode, ProgramInput, ProgramKind, Scenario, Target, run_scenario,
 };
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
@@ -51,31 +50,6 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
     let batches =
         vec![(LAUNCH_TIME, build_programs(program_count, ProgramInput { stop_count: 8, ..Default::default() }))];
     Scenario {
-        seed: 1,
-        mode: Mode::WithinPromise,
-        node_count: 4,
-        zone_count: 0,
-        disk_reserve_bytes: None,
-        data_shard_count: 4,
-        partition_count: 4,
-        config: Config::default(),
-        network: NetworkConditions::RELIABLE,
-        step_duration_max: Duration::from_micros(100),
-        sync_duration_max: Duration::from_millis(2),
-        checkpoint_duration_max: Duration::from_millis(5),
-        has_lying_disks: false,
-        has_client_rounds: false,
-        has_backup: false,
-        has_undo_rounds: false,
-        has_late_requests: false,
-        uses_gateways: false,
-        shares_inputs: false,
-        planned_count: 0,
-        outage: None,
-        operations: Vec::new(),
-        move_fault_duration: None,
-        upgrade_time: None,
-        transactions: Default::default(),
         jobs: vec![JobPlan {
             kind: ProgramKind::Walk,
             max_attempts: None,
@@ -90,6 +64,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         }],
         heal_time: faults.iter().map(|fault| fault.time + fault.duration).fold(get_time(1000), Duration::max),
         faults,
+        ..Scenario::default()
     }
 }
 
