@@ -20,10 +20,11 @@ BUGS = {
     "recovery-revives-operations": plant_in_recovery(
         "leader/operations/recovery.rs", "!matches!(operation.state, OperationState::Ended(_))", "operation.number == 0"
     ),
-    "restore-begins-beside-an-import": plant_in_recovery(
-        "leader/operations/control.rs",
+    "restore-begins-beside-an-import": plant_in_metadata_shard(
+        "control.rs",
         "_ if definition.kind != OperationKind::Import",
         "_ if definition.kind != OperationKind::Digest",
+        "restore_and_import_exclude_each_other",
     ),
     "pin-without-checkpoint": plant(
         "node/checkpoint.rs", "self.stored_indexes.get(&table) >= Some(&index)", "self.stored_indexes.len() < 9999"
