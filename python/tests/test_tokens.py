@@ -1,9 +1,10 @@
 """Named tokens through the Python client and HTTPS."""
 
 import re
+import socket
 import subprocess
 from concurrent import futures
-from contextlib import closing
+from contextlib import ExitStack, closing
 from http.client import IncompleteRead
 from pathlib import Path
 
@@ -32,6 +33,30 @@ def address(start_cluster: StartCluster, credentials: Path) -> str:
 @pytest.fixture
 def admin(address: str, credentials: Path) -> Client:
     return Client(address, credentials=credentials)
+
+
+def test_empty_founder_does_not_call_a_valid_token_revoked(admin: Client, credentials: Path, tmp_path: Path) -> None:
+    token = admin.create_token("beside-an-empty-node", role="reader")
+    with ExitStack() as probes:
+        ports = [probes.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(2)]
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            own_address = f"127.0.0.1:{probe.getsockname()[1]}"
+        peers = ",".join([own_address, *(f"127.0.0.1:{port}" for port in ports)])
+        arguments = [f"--data-dir={tmp_path}", f"--advertise={own_address}", f"--peers={peers}"]
+        node = subprocess.Popen([find_executable(), "node", "start", f"--credentials={credentials}", *arguments])
+        probes.callback(node.wait)
+        probes.callback(node.kill)
+
+        def get_status(headers: dict[str, str]) -> int | None:
+            with closing(Api(own_address, credentials).open_connection()) as connection:
+                try:
+                    connection.request("GET", "/v1/jobs", headers=headers)
+                except ConnectionRefusedError:
+                    return None
+                return connection.getresponse().status
+
+        wait_until(lambda: get_status({}) == 401)
+        assert get_status({"Authorization": f"Bearer {token}"}) == 503
 
 
 def test_upgrade_needs_the_admin_role(admin: Client, address: str, credentials: Path) -> None:

@@ -30,6 +30,7 @@ struct AcceptedTokens {
     /// `None` in a process that is no node.
     map_version: Option<u64>,
     is_removed: bool,
+    is_empty: bool,
     receipt_key: [u8; 32],
 }
 
@@ -81,6 +82,17 @@ impl Authenticator {
     pub fn set_removed(&self, is_removed: bool) {
         if self.is_removed() != is_removed {
             self.0.send_modify(|tokens| tokens.is_removed = is_removed);
+        }
+    }
+
+    /// Whether the node has neither data nor a map from its cluster, so that it knows none of the named tokens.
+    pub fn is_empty_node(&self) -> bool {
+        self.0.borrow().is_empty
+    }
+
+    pub fn set_empty_node(&self, is_empty: bool) {
+        if self.is_empty_node() != is_empty {
+            self.0.send_modify(|tokens| tokens.is_empty = is_empty);
         }
     }
 

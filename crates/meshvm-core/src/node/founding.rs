@@ -24,6 +24,11 @@ impl Node {
         self.context.founding.filter(|_| self.has_any_vote() || self.context.map.version > 0)
     }
 
+    /// Whether the node has neither a vote nor a map from its cluster.
+    pub fn is_empty(&self) -> bool {
+        self.context.map.version == 0 && !self.has_any_vote()
+    }
+
     /// An id that an empty node has only heard may be that of the lost cluster, so it is not reported.
     pub(super) fn get_founding_state(&self) -> FoundingState {
         match (self.get_bound_founding(), self.requested_founding) {
