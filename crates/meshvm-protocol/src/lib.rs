@@ -57,7 +57,7 @@ pub use cut::{
     CutStatus,
 };
 pub use cut_transfers::{CutTransfer, TRANSFER_PAGE_LENGTH, TransferName, TransferRequest};
-pub use disk_acceptance::{AcceptanceError, AcceptanceOptions, AuditState, DiskAcceptance, PinState, accept_disks};
+pub use disk_acceptance::{AcceptanceError, AcceptanceOptions, AuditState, DiskAcceptance, FloorLowering, PinState, accept_disks};
 pub use disk_space::{DiskSpace, FullDisk, SpaceUse};
 pub use feed::{
     BlockEnd, BlockPosition, ChangeSource, FEED_COUNT_MAX, FEED_JOB_COUNT_MAX, Feed, FeedChange, FeedDefinition,
@@ -94,7 +94,7 @@ pub use recovery::{
     Incarnation, NodeRecoveryState, RecoveryHistory, RecoveryProgress, RecoveryStep, ReplicaRecoveryState,
     ShardOverride,
 };
-pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
+pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor, fetch_confirmed_map};
 pub use replica_set::{Configuration, Joiner, ReplicaSet, ShardWeight};
 pub use requests::{
     BATCH_BYTES, Call, CatalogRequest, CatalogResponse, ClusterRequest, ClusterResponse, FORWARDED_PAGE_BYTES,

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use crate::{
     AcceptanceOptions, AuditState, ClusterMap, ClusterRequest, ClusterResponse, DiskAcceptance, Epoch,
-    FoundingConflict, FoundingId, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress,
+    FoundingConflict, FoundingId, FoundingState, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress,
     RecoveryStep, ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest,
     select_founding,
 };
@@ -290,6 +290,16 @@ pub(crate) async fn fetch_states(
     }
 }
 
+/// Returns the latest map of the members of `map`, for a node that is to start at `address`. Returns `None` for a founding map that
+/// only empty nodes have reported, while another member is silent and may have a later one.
+pub async fn fetch_confirmed_map(transport: &impl RecoveryTransport, map: ClusterMap, address: &str) -> Option<ClusterMap> {
+    let (map, states) = fetch_states(transport, map).await;
+    let is_confirmed = map.version > 0
+        || states.values().any(|state| matches!(state.founding, FoundingState::Bound(_)))
+        || map.members.iter().all(|(node, member)| states.contains_key(node) || member.address == address);
+    is_confirmed.then_some(map)
+}
+
 fn find_founding(states: &BTreeMap<NodeId, NodeRecoveryState>) -> Result<Option<FoundingId>, FoundingConflict> {
     select_founding(states.iter().map(|(&node, state)| (node, state.founding)))
 }
@@ -425,7 +435,7 @@ mod tests {
         let (start_time, history) = Default::default();
         NodeRecoveryState {
             boot_id: 1,
-            founding: crate::FoundingState::Bound(FoundingId(1)),
+            founding: FoundingState::Bound(FoundingId(1)),
             start_time,
             history,
             map_version: 0,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshvm_protocol::{
+use meshvm_protocol::{FloorLowering, 
     ClusterRequest, ClusterResponse, FeedUsage, HotPartition, Initialization, NodeRecoveryState, NodeStatus,
     ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
 };
@@ -16,6 +16,7 @@ use crate::membership::prepare_version;
 use crate::metrics::Distributions;
 use crate::recovery::accept_disks;
 use crate::replica::Replica;
+use crate::state::EntryId;
 
 impl Node {
     pub(super) fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), FatalError> {
@@ -59,6 +60,13 @@ impl Node {
                 Some(replica) => replica.override_shard(request, &mut self.raft_services, &mut self.context)?,
                 None => Response::Error(RequestError::Invalid(format!("the node has no shard {}", request.shard))),
             },
+            Request::LowerFloor(FloorLowering { boot_id, shard, floor, last_entry }) => {
+                if let Some(replica) = self.replicas.get_mut(&shard).filter(|_| boot_id == self.context.boot_id) {
+                    let [floor, last_entry] = [floor, last_entry].map(|(epoch, index)| EntryId { epoch, index });
+                    replica.group.lower_floor(floor, last_entry, &self.context);
+                }
+                Response::Done
+            }
             Request::AcceptDisks(request) => {
                 accept_disks(request, &mut self.replicas, &self.raft_services, &mut self.context)
             }

@@ -26,7 +26,7 @@ pub use self::records::{
     WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
 use crate::{
-    AccessRole, CatalogId, ClusterMap, DiskAcceptance, FencedRequest, FoundingId, NodeId, ShardId, ShardOverride,
+    AccessRole, CatalogId, ClusterMap, DiskAcceptance, FencedRequest, FloorLowering, FoundingId, NodeId, ShardId, ShardOverride,
     TaskRequest,
 };
 
@@ -71,6 +71,8 @@ pub enum Request {
     GetLeaders,
     /// Any node that supports this cluster version answers `Done`, once earlier releases refuse its data directory.
     PrepareVersion(u32),
+    /// Returns `Done`. `GetRecoveryState` shows the effect. Needs cluster version 5.
+    LowerFloor(FloorLowering),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,6 +121,7 @@ impl Request {
             Self::Initialize { .. }
             | Self::OverrideShard(_)
             | Self::AcceptDisks(_)
+            | Self::LowerFloor(_)
             | Self::CompactStore
             | Self::PrepareVersion(_)
             | Self::Task(_) => AccessRole::Admin,

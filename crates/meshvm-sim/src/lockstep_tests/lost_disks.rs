@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use futures::FutureExt;
 use meshvm_protocol::{
-    CatalogRequest, CatalogResponse, JobNumber, JobRequest, RecordQuery, RecordRequest, RecordResponse, RecoveryPlan,
+    AcceptanceOptions, accept_disks, CatalogRequest, CatalogResponse, JobNumber, JobRequest, RecordQuery, RecordRequest, RecordResponse, RecoveryPlan,
     RecoveryTransport, Status,
 };
 
@@ -54,7 +54,11 @@ impl RecoveryTransport for LockstepTransport<'_> {
         _: &ClusterMap,
         requests: Vec<(NodeId, Request)>,
     ) -> BTreeMap<NodeId, Result<Response, String>> {
-        requests.into_iter().map(|(node, request)| (node, Ok(self.call_node(node, request)))).collect()
+        let call = |(node, request)| {
+            let is_running = self.cluster.borrow_mut().get_member(node).node.is_some();
+            (node, is_running.then(|| self.call_node(node, request)).ok_or_else(|| "the node is down".to_owned()))
+        };
+        requests.into_iter().map(call).collect()
     }
 
     async fn call_shards(
@@ -211,5 +215,36 @@ fn follower_can_salvage_an_entry_whose_epoch_or_leader_it_drops_within_the_same_
         assert_eq!(cluster.get_replica(VOTER).epoch > epoch, has_later_epoch);
         let state = cluster.get_recovery_state(VOTER);
         assert_eq!((state.last_entry, state.salvageable_entry), (entry, entry), "has_later_epoch={has_later_epoch}");
+    }
+}
+
+/// Node 2 restarts, and hears of an entry that only the leader has. The leader then loses its disk, or is gone.
+#[test]
+fn operator_gives_up_an_uncommitted_entry_that_was_lost_with_its_only_disk() {
+    for is_leader_gone in [false, true] {
+        let mut cluster = Cluster::initialize(1, Config::default());
+        let confirmed_job = create_job(&mut cluster, "confirmed");
+        cluster.run_connected();
+        [CANDIDATE, VOTER].into_iter().for_each(|id| cluster.get_member(id).node = None);
+        let request = Request::Shard(ShardId::METADATA, build_job_creation(&cluster, "uncommitted"));
+        cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(1), request });
+        cluster.run_for(Duration::from_millis(100), |_, _, _| true);
+        cluster.cut_power(&[CANDIDATE]);
+        cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+        cluster.get_member(FIRST_LEADER).node = None;
+        if !is_leader_gone {
+            cluster.restart_from_copy(FIRST_LEADER, &Default::default());
+        }
+        cluster.cut_power(&[VOTER]);
+        cluster.run_connected();
+        assert_eq!(cluster.find_leader(ShardId::METADATA), None);
+
+        let absent_nodes = is_leader_gone.then_some(FIRST_LEADER).into_iter().collect();
+        let options = AcceptanceOptions { is_forced: !is_leader_gone, absent_nodes, ..Default::default() };
+        let (map, deadline) = (cluster.build_map(), cluster.now + RECOVERY_TIMEOUT);
+        let transport = LockstepTransport { cluster: RefCell::new(&mut cluster), deadline };
+        accept_disks(&transport, &map, &options).now_or_never().unwrap().unwrap();
+        assert_eq!(create_job(&mut cluster, "confirmed"), confirmed_job);
+        assert_eq!(cluster.sum_counter("regressions_detected"), 0);
     }
 }
