@@ -163,6 +163,39 @@ fn lost_nodes_can_join_while_the_metadata_shard_is_stalled() {
     assert_eq!(count_records(test)["after"], PROGRAM_COUNT * STOP_COUNT);
 }
 
+/// The founding map of the empty seed gives the address to node 4, which was removed.
+#[test]
+fn joined_node_keeps_its_id_although_its_seed_has_lost_its_disk_too() {
+    let test = &start_cluster(4);
+    let [seed, intact_nodes @ .., removed_node] = test.cluster.nodes() else { unreachable!() };
+    let start_node = |directory| {
+        let start = ["--log=error", "node", "start", "--data-dir", directory];
+        test.spawn_client(&[&start[..], &["--join", &seed.address, "--advertise", &removed_node.address]].concat())
+    };
+    let query_id = |address| test.cluster.monitor().get_node_status(address, TIMEOUT).ok().map(|status| status.node);
+    let wait_for_id = |address| {
+        wait_until("the node answers", TIMEOUT, || Ok(query_id(address).is_some())).unwrap();
+        query_id(address).unwrap()
+    };
+    test.run_client(&["node", "remove", "4"]).assert_success();
+    removed_node.wipe().unwrap();
+    let mut process = start_node("first");
+    assert_eq!(wait_for_id(&removed_node.address), NodeId(5));
+    test.wait_for_health("node 5 has caught up", |health| {
+        health.is_healthy && health.nodes.iter().all(|node| node.replica_count > 0)
+    });
+    drop((process.kill(), process.wait()));
+    test.cluster.kill().unwrap();
+    seed.wipe().unwrap();
+    test.cluster.start_node(seed.id).unwrap();
+    wait_for_id(&seed.address);
+    let _process = start_node("second");
+    // This exceeds the time after which a replacement starts without the metadata shard.
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    test.cluster.start_node(intact_nodes[0].id).unwrap();
+    assert_eq!(wait_for_id(&removed_node.address), NodeId(5));
+}
+
 #[test]
 fn wait_returns_only_once_a_resumed_node_has_every_entry() {
     let test = &start_cluster(3);

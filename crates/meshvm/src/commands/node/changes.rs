@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use meshvm_client::{Client, query_node_status};
+use meshvm_client::{Client, RecoveryClient, query_node_status};
 use meshvm_node::NodeOptions;
 use meshvm_protocol::{
-    ClusterMap, INSTALLED_CLUSTER_VERSION, MembershipChange, NodeId, NodeState, check_installed_version,
+    ClusterMap, INSTALLED_CLUSTER_VERSION, MembershipChange, NodeId, NodeState, check_installed_version, fetch_confirmed_map,
 };
 use serde::Serialize;
 
@@ -21,7 +21,7 @@ use crate::options::GlobalOptions;
 use crate::text::format_count;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// After this, a node that replaces a member starts with the map of a seed node.
+/// After this, a node that replaces a member starts with the latest map of the other nodes.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
@@ -56,12 +56,24 @@ impl JoinArguments {
             let listen_address = node_options.resolve_listen_address(address)?;
             TcpListener::bind(listen_address).with_context(|| format!("cannot listen on {listen_address}"))?;
             let join = client.change_membership(MembershipChange::Join(member));
-            if client.map().find_node(address).is_none() {
-                return Ok(join.await?);
+            tokio::select! {
+                biased;
+                map = join => Ok(map?),
+                map = wait_for_own_entry(&client, address) => Ok(map),
             }
-            // The metadata shard may be waiting for this very node.
-            Ok(tokio::time::timeout(REPLACEMENT_TIMEOUT, join).await.unwrap_or_else(|_| Ok(client.map().clone()))?)
         })
+    }
+}
+
+/// Returns a map in which `address` is a member already, because the metadata shard may be waiting for this very node.
+async fn wait_for_own_entry(client: &Client, address: &str) -> ClusterMap {
+    let transport = RecoveryClient { client: client.clone(), deadline: tokio::time::Instant::now() };
+    loop {
+        tokio::time::sleep(REPLACEMENT_TIMEOUT).await;
+        let map = fetch_confirmed_map(&transport, client.map().clone(), address).await;
+        if let Some(map) = map.filter(|map| map.find_node(address).is_some()) {
+            return map;
+        }
     }
 }
 
