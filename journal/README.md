@@ -349,6 +349,9 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1405: `restore --overwrite` loads writes that `job retry` then repeats](bugs/B1405-restore-loads-writes-of-a-cancelled-program.md)
 - [B141: an atomic program's budgets apply to each attempt](bugs/B141-budget-per-attempt.md)
 - [B142: A stop on a read cache misses a write that precedes its arrival](bugs/B142-cached-stop-misses-write.md)
+- [B1420: A lost uncommitted entry stalls its shard until a recovery](bugs/B1420-floor-of-a-lost-uncommitted-entry.md)
+- [B1421: A join trusts the founding map of an empty seed](bugs/B1421-join-trusts-a-founding-map.md)
+- [B1422: An empty founder answers a valid named token with 401](bugs/B1422-empty-node-refuses-a-valid-token.md)
 - [B143: a repeated call reported `aborted` after a retry had applied its writes](bugs/B143-call-ignores-retry.md)
 - [B144: a corrupt gzip file stored wrong rows before it failed](bugs/B144-corrupt-gzip-stores-rows.md)
 - [B1440: some plain copies of a dict had no ETag](bugs/B1440-copies-of-dicts-lose-etag.md)

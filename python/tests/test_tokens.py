@@ -35,8 +35,7 @@ def admin(address: str, credentials: Path) -> Client:
     return Client(address, credentials=credentials)
 
 
-def test_empty_founder_does_not_call_a_valid_token_revoked(admin: Client, credentials: Path, tmp_path: Path) -> None:
-    token = admin.create_token("beside-an-empty-node", role="reader")
+def test_empty_founder_does_not_call_a_valid_token_revoked(credentials: Path, tmp_path: Path) -> None:
     with ExitStack() as probes:
         ports = [probes.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(2)]
         with socket.create_server(("127.0.0.1", 0)) as probe:
@@ -56,7 +55,7 @@ def test_empty_founder_does_not_call_a_valid_token_revoked(admin: Client, creden
                 return connection.getresponse().status
 
         wait_until(lambda: get_status({}) == 401)
-        assert get_status({"Authorization": f"Bearer {token}"}) == 503
+        assert get_status({"Authorization": "Bearer a-token-that-its-peers-may-know"}) == 503
 
 
 def test_upgrade_needs_the_admin_role(admin: Client, address: str, credentials: Path) -> None:

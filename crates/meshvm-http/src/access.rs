@@ -28,9 +28,11 @@ pub(crate) async fn check_access(State(api): ApiState, request: Request, next: N
     if let Some(credentials) = &api.options.credentials {
         let authorization = get_header(headers, AUTHORIZATION.as_str()).and_then(|value| value.split_once(' '));
         let token = authorization.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        // The tokens are published before this changes.
+        let is_empty_node = credentials.get_authenticator().is_empty_node();
         let session = token.and_then(|(_, token)| credentials.get_authenticator().open_session(token.trim()));
-        if token.is_some() && session.is_none() && credentials.get_authenticator().is_empty_node() {
-            let message = "this node is empty and has no map of its cluster yet, so it cannot check named tokens";
+        if token.is_some() && session.is_none() && is_empty_node {
+            let message = "this node has no map of its cluster yet, so it cannot check named tokens";
             return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message));
         }
         let message = "send `Authorization: Bearer TOKEN` with a token of this cluster that is not revoked";

@@ -6,7 +6,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::recovery_procedure::fetch_states;
-use crate::{CLUSTER_VERSION_5, ClusterMap, Epoch, Incarnation, NodeId, NodeRecoveryState, RecoveryTransport, ReplicaRecoveryState, Request, ShardId};
+use crate::{
+    CLUSTER_VERSION_5, ClusterMap, Epoch, Incarnation, NodeId, NodeRecoveryState, RecoveryTransport,
+    ReplicaRecoveryState, Request, ShardId,
+};
 
 /// Why a shard does not serve after two of its replicas have restarted together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,7 +155,9 @@ fn select_unreachable_floors(
     options: &AcceptanceOptions,
 ) -> Vec<(NodeId, FloorLowering)> {
     let configurations = replicas.iter().map(|(_, replica)| replica.configuration);
-    let Some(configuration) = configurations.max_by_key(|configuration| configuration.version) else { return Vec::new() };
+    let Some(configuration) = configurations.max_by_key(|configuration| configuration.version) else {
+        return Vec::new();
+    };
     let members = Vec::from_iter(replicas.iter().filter(|(node, _)| configuration.has_voter(*node)));
     let silent_nodes = BTreeSet::from_iter(configuration.iter_voters().filter(|node| !states.contains_key(node)));
     let last_entry = members.iter().map(|(_, replica)| replica.last_entry).max().unwrap_or_default();
@@ -166,7 +171,9 @@ fn select_unreachable_floors(
         });
     let waiting_members = members.into_iter().filter(|(_, replica)| is_permitted && replica.floor > last_entry);
     waiting_members
-        .map(|&(node, replica)| (node, FloorLowering { boot_id: states[&node].boot_id, shard, floor: replica.floor, last_entry }))
+        .map(|&(node, replica)| {
+            (node, FloorLowering { boot_id: states[&node].boot_id, shard, floor: replica.floor, last_entry })
+        })
         .collect()
 }
 

@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 
 use crate::{
     AcceptanceOptions, AuditState, ClusterMap, ClusterRequest, ClusterResponse, DiskAcceptance, Epoch,
-    FoundingConflict, FoundingId, FoundingState, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress,
-    RecoveryStep, ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest,
-    select_founding,
+    FoundingConflict, FoundingId, FoundingState, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory,
+    RecoveryProgress, RecoveryStep, ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride,
+    ShardRequest, select_founding,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -292,7 +292,11 @@ pub(crate) async fn fetch_states(
 
 /// Returns the latest map of the members of `map`, for a node that is to start at `address`. Returns `None` for a founding map that
 /// only empty nodes have reported, while another member is silent and may have a later one.
-pub async fn fetch_confirmed_map(transport: &impl RecoveryTransport, map: ClusterMap, address: &str) -> Option<ClusterMap> {
+pub async fn fetch_confirmed_map(
+    transport: &impl RecoveryTransport,
+    map: ClusterMap,
+    address: &str,
+) -> Option<ClusterMap> {
     let (map, states) = fetch_states(transport, map).await;
     let is_confirmed = map.version > 0
         || states.values().any(|state| matches!(state.founding, FoundingState::Bound(_)))

@@ -85,7 +85,7 @@ impl Authenticator {
         }
     }
 
-    /// Whether the node has neither data nor a map from its cluster, so that it knows none of the named tokens.
+    /// Whether the node has started empty and has no map from its cluster yet, so that it knows none of the named tokens.
     pub fn is_empty_node(&self) -> bool {
         self.0.borrow().is_empty
     }

@@ -24,9 +24,9 @@ impl Node {
         self.context.founding.filter(|_| self.has_any_vote() || self.context.map.version > 0)
     }
 
-    /// Whether the node has neither a vote nor a map from its cluster.
-    pub fn is_empty(&self) -> bool {
-        self.context.map.version == 0 && !self.has_any_vote()
+    /// Whether the node has only the founding map, and its cluster may have a later one.
+    pub fn may_lack_map(&self) -> bool {
+        self.context.map.version == 0 && (!self.has_caught_up() || self.membership.has_seen_later_map(&self.context))
     }
 
     /// An id that an empty node has only heard may be that of the lost cluster, so it is not reported.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use meshvm_protocol::{FloorLowering, 
-    ClusterRequest, ClusterResponse, FeedUsage, HotPartition, Initialization, NodeRecoveryState, NodeStatus,
-    ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
+use meshvm_protocol::{
+    ClusterRequest, ClusterResponse, FeedUsage, FloorLowering, HotPartition, Initialization, NodeRecoveryState,
+    NodeStatus, ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
 };
 
 use super::Node;
@@ -61,7 +61,7 @@ impl Node {
                 None => Response::Error(RequestError::Invalid(format!("the node has no shard {}", request.shard))),
             },
             Request::LowerFloor(FloorLowering { boot_id, shard, floor, last_entry }) => {
-                if let Some(replica) = self.replicas.get_mut(&shard).filter(|_| boot_id == self.context.boot_id) {
+                if let Some(replica) = self.replicas.get_mut(&shard).filter(|_| self.context.boot_id == boot_id) {
                     let [floor, last_entry] = [floor, last_entry].map(|(epoch, index)| EntryId { epoch, index });
                     replica.group.lower_floor(floor, last_entry, &self.context);
                 }

@@ -161,7 +161,7 @@ impl Driver {
         if let Some(credentials) = &self.credentials {
             let (authenticator, map) = (credentials.get_authenticator(), self.node.map());
             authenticator.update_named_tokens(&map.tokens);
-            authenticator.set_empty_node(self.node.is_empty());
+            authenticator.set_empty_node(self.node.may_lack_map());
             authenticator.set_removed(!map.members.contains_key(&self.node_id));
             self.node.set_receipt_key(authenticator.get_receipt_key());
         }

@@ -26,8 +26,8 @@ pub use self::records::{
     WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
 use crate::{
-    AccessRole, CatalogId, ClusterMap, DiskAcceptance, FencedRequest, FloorLowering, FoundingId, NodeId, ShardId, ShardOverride,
-    TaskRequest,
+    AccessRole, CatalogId, ClusterMap, DiskAcceptance, FencedRequest, FloorLowering, FoundingId, NodeId, ShardId,
+    ShardOverride, TaskRequest,
 };
 
 /// The size at which a batch of launches, records or results is closed. One item may exceed it.

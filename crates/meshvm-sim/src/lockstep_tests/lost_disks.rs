@@ -4,8 +4,8 @@ use std::cell::RefCell;
 
 use futures::FutureExt;
 use meshvm_protocol::{
-    AcceptanceOptions, accept_disks, CatalogRequest, CatalogResponse, JobNumber, JobRequest, RecordQuery, RecordRequest, RecordResponse, RecoveryPlan,
-    RecoveryTransport, Status,
+    AcceptanceOptions, CatalogRequest, CatalogResponse, JobNumber, JobRequest, RecordQuery, RecordRequest,
+    RecordResponse, RecoveryPlan, RecoveryTransport, Status, accept_disks,
 };
 
 use super::programs::{DATA_SHARD, HOME};

@@ -189,11 +189,12 @@ fn joined_node_keeps_its_id_although_its_seed_has_lost_its_disk_too() {
     seed.wipe().unwrap();
     test.cluster.start_node(seed.id).unwrap();
     wait_for_id(&seed.address);
-    let _process = start_node("second");
+    let mut process = start_node("second");
     // This exceeds the time after which a replacement starts without the metadata shard.
     std::thread::sleep(std::time::Duration::from_secs(7));
     test.cluster.start_node(intact_nodes[0].id).unwrap();
     assert_eq!(wait_for_id(&removed_node.address), NodeId(5));
+    drop((process.kill(), process.wait()));
 }
 
 #[test]

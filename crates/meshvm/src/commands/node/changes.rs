@@ -10,7 +10,8 @@ use clap::Args;
 use meshvm_client::{Client, RecoveryClient, query_node_status};
 use meshvm_node::NodeOptions;
 use meshvm_protocol::{
-    ClusterMap, INSTALLED_CLUSTER_VERSION, MembershipChange, NodeId, NodeState, check_installed_version, fetch_confirmed_map,
+    ClusterMap, INSTALLED_CLUSTER_VERSION, MembershipChange, NodeId, NodeState, check_installed_version,
+    fetch_confirmed_map,
 };
 use serde::Serialize;
 
