@@ -332,7 +332,12 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1339: Deleting wide trees fills a paused disk](bugs/B1339-queued-children-fill-a-paused-disk.md)
 - [B134: old figures of the dashboard look current](bugs/B134-dashboard-old-figures.md)
 - [B1340: Joins ignore the disk pause](bugs/B1340-joins-ignore-the-disk-pause.md)
+- [B1341: A merge that cannot end keeps a node below half its reserve](bugs/B1341-merge-stores-new-records-twice.md)
+- [B1342: Three snapshot downloads share the free space, and none ends](bugs/B1342-snapshots-share-the-free-space.md)
+- [B1345: `cluster compact` never returns beside an import](bugs/B1345-requested-merge-is-forgotten.md)
 - [B135: shared traces, unusual ids and tracebacks after a retry](bugs/B135-dashboard-links.md)
+- [B1356: Deleting 1 GB of cold results blocks a node for 48 s](bugs/B1356-purge-reads-all-results.md)
+- [B1358: Dropping an old table reads all its values in one checkpoint](bugs/B1358-dropping-a-table-reads-its-values.md)
 - [B136: `cluster init` founds a shard that has lost its first commit](bugs/B136-founding-over-a-lost-commit.md)
 - [B137: a job that is repeated after the restore of a 0.1.0 backup writes again](bugs/B137-repeat-after-version-1-restore.md)
 - [B1374: `POST /v1/imports` refused every import option](bugs/B1374-http-url-import-options.md)

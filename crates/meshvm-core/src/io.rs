@@ -95,6 +95,11 @@ pub trait StoreView {
     /// Starts at the first key that is not less than `first_key`.
     fn scan(&self, first_key: &[u8]) -> io::Result<StoreCursor<'_>>;
 
+    /// Like [`StoreView::scan`], for a caller that uses only the keys and the lengths of the values.
+    fn scan_keys(&self, first_key: &[u8]) -> io::Result<StoreCursor<'_>> {
+        self.scan(first_key)
+    }
+
     /// If a scan from `first_key` over `bytes_max` of the keys with `prefix` would wait for the disk, starts a load
     /// instead and returns it. A range may need several loads in turn.
     fn prefetch(&self, _first_key: &[u8], _prefix: &[u8], _bytes_max: usize) -> Option<LoadSequence> {

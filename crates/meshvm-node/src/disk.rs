@@ -93,6 +93,10 @@ impl StoreView for SnapshotView {
         self.0.prefetch(first_key, prefix, bytes_max, &self.1)
     }
 
+    fn scan_keys(&self, first_key: &[u8]) -> io::Result<StoreCursor<'_>> {
+        Ok(Box::new(self.0.scan_keys(first_key)?))
+    }
+
     fn get_page_bytes(&self) -> u64 {
         self.0.get_page_bytes()
     }

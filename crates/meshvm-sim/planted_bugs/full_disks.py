@@ -8,6 +8,8 @@ PAUSE_TEST = "running_program_pauses_at_half_the_reserve_and_then_continues_or_i
 CATCH_UP_TEST = "replica_that_has_missed_more_than_fits_catches_up_once_space_returns"
 CANCELLATION_TEST = "copy_is_cancelled_if_its_node_loses_the_space"
 HALF_RESERVE_TEST = "new_jobs_and_undos_are_refused_below_half_the_reserve"
+TWICE_TEST = "merge_into_the_base_stores_few_new_records_twice"
+MODEL_TEST = "reads_and_pinned_sets_match_the_model"
 SPACE = "context/disk_space.rs"
 
 
@@ -18,6 +20,11 @@ def plant_for_test(test_name: str, path: str, old: str, new: str = "") -> Bug:
 def plant_for_process_test(test_name: str, path: str, old: str, new: str = "") -> Bug:
     targets = ("--package", "meshvm", "--test", "operations")
     return Bug((Edit(path, old, new),), test_name=f"full_disks::{test_name}", test_targets=targets)
+
+
+def plant_in_merge(test_name: str, old: str, new: str = "") -> Bug:
+    targets = ("--package", "meshvm-sorted-files", "--test", "engine")
+    return Bug((Edit("merge.rs", old, new, "meshvm-sorted-files"),), test_name=test_name, test_targets=targets)
 
 
 BUGS = {
@@ -68,8 +75,8 @@ BUGS = {
     "checkpoint-ignores-copied-pages": plant_for_test(
         "job_and_feed_with_scattered_history_are_deleted_on_full_disks",
         "store/checkpoint_size.rs",
-        "const PAGE_COUNT_PER_WRITE: u64 = 3;",
-        "const PAGE_COUNT_PER_WRITE: u64 = 0;",
+        "self.measure_entry(page_bytes) + PAGE_COUNT_PER_WRITE * page_bytes",
+        "self.measure_entry(page_bytes)",
     ),
     "partial-checkpoint-stores-keys-that-a-replay-reads": plant_for_test(
         "restart_after_a_partial_checkpoint_loses_and_revives_no_key",
@@ -101,8 +108,34 @@ BUGS = {
     "disk-estimate-omits-the-values-in-the-log": plant_for_test(
         "results_leave_room_for_their_copy_while_a_checkpoint_is_slow", SPACE, "as u64 + log_bytes", "as u64"
     ),
-    "snapshot-fills-the-disk": plant_for_test(
-        CATCH_UP_TEST, "raft/snapshot.rs", "|| !context.has_disk_room(SpaceUse::Snapshot, 0)"
+    "snapshot-fills-the-disk": Bug(
+        (
+            Edit("raft/snapshot.rs", "|| !context.has_disk_room(SpaceUse::Snapshot, 0)", ""),
+            Edit("raft/snapshot.rs", "let has_room = reservations", "let has_room = true || reservations"),
+        ),
+        test_name=CATCH_UP_TEST,
+    ),
+    "snapshots-share-the-free-space": plant_for_test(
+        "snapshots_that_fit_only_one_at_a_time_are_all_copied",
+        "raft/snapshot.rs",
+        "missing_bytes + reservations.values().sum::<u64>()",
+        "0",
+    ),
+    "purge-reads-all-results-in-one-step": plant_for_test(
+        "step_of_a_purge_reads_a_bounded_part_of_the_results", "leader/jobs/purge.rs", "read_bytes > BATCH_BYTES ||"
+    ),
+    "queued-children-get-stops-on-a-full-disk": plant_for_test(
+        "wide_tree_is_cancelled_on_full_disks",
+        "leader/jobs/cancellations.rs",
+        "if serials.is_empty() {",
+        "if serials.is_empty() || parent.is_some() {",
+    ),
+    "merge-keeps-its-deltas": plant_in_merge(
+        TWICE_TEST, "let mut end_key = self.next_key.clone();", "let mut end_key = vec![];"
+    ),
+    "merge-lets-an-older-delta-hide-the-base": plant_in_merge(MODEL_TEST, "end_key.clone_from(&file.first_key);"),
+    "requested-merge-is-forgotten": plant_in_merge(
+        "requested_merge_begins_again_after_a_file_has_joined_the_base", "|merge| merge.is_requested", "|_| false"
     ),
     "placement-ignores-disk-space": plant_for_test(
         "copy_starts_only_if_it_leaves_more_than_the_reserve",

@@ -109,10 +109,12 @@ BUGS = {
     ),
     "range-hides-newer-runs": plant_in_files(MODEL_TEST, "cursor.rs", "run.rank < end_rank)", "run.rank != end_rank)"),
     "merge-of-deltas-ignores-older-deltas": plant_in_files(MODEL_TEST, "merge.rs", "take(1 + start)", "take(1)"),
-    "deltas-are-dropped-by-a-partial-merge": plant_in_files(MODEL_TEST, "edit.rs", "if *is_complete {", "if true {"),
+    "deltas-are-dropped-by-a-partial-merge": plant_in_files(
+        MODEL_TEST, "edit.rs", "match remainders {", "match &remainders.clone().filter(|_| false) {"
+    ),
     "merge-is-applied-to-another-base": plant_in_files(STALE_MERGE_TEST, "edit.rs", "self.base == *base &&", ""),
     "partly-merged-deltas-are-not-marked": plant_in_files(
-        STALE_MERGE_TEST, "edit.rs", "delta.header.is_partly_merged = true", "delta.header.is_partly_merged = false"
+        STALE_MERGE_TEST, "edit.rs", "= (true, run.clone())", "= (false, run.clone())"
     ),
     "delta-is-applied-to-other-records": plant_in_files(
         "delta_is_refused_above_records_that_its_ranges_do_not_know",

@@ -18,7 +18,7 @@ use crate::read_monitor::MonitoredDirectory;
 
 const KEY_BYTES_MAX: usize = 1600;
 /// The simulated disks are about a hundred times smaller than the smallest real ones.
-const PAGE_BYTES: u64 = 512;
+const PAGE_BYTES: u64 = 1024;
 const TABLE_PREFIX_BYTES: usize = 5;
 /// A crash interrupts the writes of record files after at most 2 to this power operations.
 const CRASH_OPERATION_EXPONENT_MAX: u32 = 7;

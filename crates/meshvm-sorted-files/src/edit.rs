@@ -22,12 +22,13 @@ pub(crate) enum Change {
         inputs: Vec<Delta>,
         output: Run,
     },
-    /// `new_base` has some or, if `is_complete`, all changes of the oldest deltas. Applying them twice is harmless.
+    /// `new_base` has some or all changes of the oldest deltas. Applying them twice is harmless.
     MergeBase {
         old_base: Run,
         new_base: Run,
         delta_ids: Vec<u128>,
-        is_complete: bool,
+        /// What remains of each of those deltas, or `None` once the base has all their changes.
+        remainders: Option<Vec<Run>>,
     },
 }
 
@@ -84,15 +85,18 @@ impl FileSet {
                 let header = DeltaHeader { obsolete_bytes, ..inputs[inputs.len() - 1].header };
                 deltas.splice(start..start + inputs.len(), [Delta { header, run: output.clone() }]);
             }
-            Change::MergeBase { old_base, new_base, delta_ids, is_complete } => {
+            Change::MergeBase { old_base, new_base, delta_ids, remainders } => {
                 if !self.starts_with(old_base, delta_ids) {
                     return Err(create_error("a merge into the base"));
                 }
                 base = new_base.clone();
-                if *is_complete {
-                    deltas.drain(..delta_ids.len());
-                } else {
-                    deltas[..delta_ids.len()].iter_mut().for_each(|delta| delta.header.is_partly_merged = true);
+                match remainders {
+                    None => drop(deltas.drain(..delta_ids.len())),
+                    Some(runs) => {
+                        for (delta, run) in deltas.iter_mut().zip(runs) {
+                            (delta.header.is_partly_merged, delta.run) = (true, run.clone());
+                        }
+                    }
                 }
             }
         }

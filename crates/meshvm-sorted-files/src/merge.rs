@@ -1,13 +1,14 @@
 //! When runs are merged, and merges as steps of bounded work.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::block::Kind;
 use crate::cursor::Cursor;
 use crate::delta_writer::CoalescingWriter;
 use crate::edit::{Change, Edit};
 use crate::error::Result;
-use crate::file::ReadMode;
+use crate::file::{ReadMode, SortedFile};
 use crate::file_set::{Delta, FileSet, scan_runs};
 use crate::file_store::FileStore;
 use crate::run::Run;
@@ -88,13 +89,13 @@ impl Merger {
     /// Merges about `work_bytes` of uncompressed keys and values. `set` is the shard's newest set, and may have gained
     /// deltas since the last step. An error abandons the unfinished work, and the next step starts again.
     pub fn run_step(&mut self, set: &FileSet, work_bytes: usize) -> Result<MergeStep> {
-        self.base_merge.take_if(|merge| !set.starts_with(&merge.base, &merge.list_delta_ids()));
+        let outdated_merge = self.base_merge.take_if(|merge| !set.starts_with(&merge.base, &merge.list_delta_ids()));
+        self.is_full_merge_requested |= outdated_merge.is_some_and(|merge| merge.is_requested);
         self.delta_merge.take_if(|merge| set.find_deltas(&merge.inputs).is_none());
         self.is_full_merge_requested &= !set.deltas.is_empty();
         if self.delta_merge.is_none() {
             if self.base_merge.is_none() && self.needs_base_merge(set) {
-                self.base_merge = Some(BaseMerge::new(set));
-                self.is_full_merge_requested = false;
+                self.base_merge = Some(BaseMerge::new(set, std::mem::take(&mut self.is_full_merge_requested)));
             }
             self.delta_merge = self.select_deltas(set).map(|start| DeltaMerge::new(&self.store, set, start));
         }
@@ -110,7 +111,7 @@ impl Merger {
         }
         let Some(mut merge) = self.base_merge.take() else { return Ok(MergeStep::Idle) };
         let change = merge.run_step(&self.store, work_bytes)?;
-        if !matches!(change, Some(Change::MergeBase { is_complete: true, .. })) {
+        if !matches!(change, Some(Change::MergeBase { remainders: None, .. })) {
             self.base_merge = Some(merge);
         }
         Ok(change.map_or(MergeStep::Unfinished, |change| MergeStep::Edit(Edit(change))))
@@ -161,16 +162,26 @@ struct Group {
 struct BaseMerge {
     /// With the finished groups replaced.
     base: Run,
+    /// Without the files that `drop_merged_files` has removed.
     deltas: Vec<Delta>,
     /// The keys below this are merged. It is the first key of `base.files[next_file]`, or empty at the start.
     next_key: Vec<u8>,
     next_file: usize,
     group: Option<Group>,
+    /// By `Merger::request_full_merge`.
+    is_requested: bool,
 }
 
 impl BaseMerge {
-    fn new(set: &FileSet) -> Self {
-        Self { base: set.base.clone(), deltas: set.deltas.to_vec(), next_key: Vec::new(), next_file: 0, group: None }
+    fn new(set: &FileSet, is_requested: bool) -> Self {
+        Self {
+            is_requested,
+            base: set.base.clone(),
+            deltas: set.deltas.to_vec(),
+            next_key: Vec::new(),
+            next_file: 0,
+            group: None,
+        }
     }
 
     fn list_delta_ids(&self) -> Vec<u128> {
@@ -246,6 +257,43 @@ impl BaseMerge {
             return Ok(None);
         };
         let (new_base, delta_ids) = (self.base.clone(), self.list_delta_ids());
-        Ok(Some(Change::MergeBase { old_base, new_base, delta_ids, is_complete }))
+        let remainders = (!is_complete).then(|| self.drop_merged_files(store)).transpose()?;
+        Ok(Some(Change::MergeBase { old_base, new_base, delta_ids, remainders }))
     }
+
+    /// Removes the files below `next_key` from the deltas, so that no new record is stored twice. Returns their runs.
+    fn drop_merged_files(&mut self, store: &FileStore) -> Result<Vec<Run>> {
+        // An entry that an older delta keeps would hide the base, so the newer deltas must keep their entries from its key on.
+        let mut end_key = self.next_key.clone();
+        for index in 0..self.deltas.len() {
+            let run = &self.deltas[index].run;
+            let mut files = run.files[run.find_file(&end_key)..].to_vec();
+            if let Some(file) = files.first().filter(|file| file.first_key < end_key).cloned() {
+                let measure_kept_files = |Delta { run, .. }: &Delta| -> u64 {
+                    let files = &run.files[run.find_file(&file.first_key)..run.find_file(&end_key)];
+                    files.iter().map(|file| file.get_reference().byte_count).sum()
+                };
+                let kept_bytes: u64 = self.deltas[index + 1..].iter().map(measure_kept_files).sum();
+                if kept_bytes > 2 * file.get_reference().byte_count {
+                    files.splice(..1, copy_suffix(store, file, &end_key)?.files.iter().cloned());
+                } else {
+                    end_key.clone_from(&file.first_key);
+                }
+            }
+            self.deltas[index].run = Run::from_files(files)?;
+        }
+        Ok(self.deltas.iter().map(|delta| delta.run.clone()).collect())
+    }
+}
+
+/// Returns the entries of the delta's `file` from `first_key` on.
+fn copy_suffix(store: &FileStore, file: Arc<SortedFile>, first_key: &[u8]) -> Result<Run> {
+    let (run, mut output) = (Run { files: [file].into() }, RunWriter::new(store, true));
+    let mut input = scan_runs(std::iter::once(&run), &[], None, ReadMode::Background);
+    copy_entries(&mut input, usize::MAX, |key, kind, value| match kind {
+        _ if key >= first_key => output.push_entry(key, kind, value),
+        Kind::DeleteRange if value > first_key => output.push_entry(first_key, kind, value),
+        _ => Ok(()),
+    })?;
+    output.finish()
 }

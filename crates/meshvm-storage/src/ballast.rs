@@ -9,7 +9,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use crate::files::{IoContext, build_write_options, remove_file_if_present};
 use crate::free_space::measure_disk_space;
 
-const BALLAST_FILE: &str = "ballast";
+pub(crate) const BALLAST_FILE: &str = "ballast";
 const BALLAST_BYTES: u64 = 4 << 20;
 
 /// Deletes the ballast of the data directory `directory` if less than its size is free.

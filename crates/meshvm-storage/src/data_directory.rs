@@ -10,7 +10,7 @@ use serde_json::Value;
 use walkdir::WalkDir;
 
 use crate::Store;
-use crate::ballast::release_ballast;
+use crate::ballast::{BALLAST_FILE, release_ballast};
 use crate::files::{
     IoContext, build_write_options, create_directory, is_corruption, remove_file_if_present, replace_file,
     report_corruption, restrict_to_owner, sync_directory,
@@ -113,7 +113,7 @@ impl DataDirectory {
     /// Format version 1 created its files with the default permissions, and a copy may have them too.
     fn restrict_permissions(&self) -> io::Result<()> {
         let is_own_entry = |name: &str| {
-            [LOCK_FILE, METADATA_FILE, PROVENANCE_FILE, LOG_DIRECTORY, STORE_DIRECTORY].contains(&name)
+            [BALLAST_FILE, LOCK_FILE, METADATA_FILE, PROVENANCE_FILE, LOG_DIRECTORY, STORE_DIRECTORY].contains(&name)
                 || name.starts_with(QUARANTINE_PREFIX)
                 || name.starts_with(MARKER_PREFIX)
         };

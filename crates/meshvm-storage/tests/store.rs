@@ -353,3 +353,28 @@ fn start_frees_the_pages_of_a_failed_transaction() {
     assert!(measure_allocated_bytes(directory.path()) < 1 << 20);
     assert_eq!(store.take_snapshot().unwrap().get(b"key").unwrap(), Some(&b"value"[..]));
 }
+
+/// The damage shows which operations read the values.
+#[test]
+fn deletions_and_scans_of_keys_do_not_read_large_values() {
+    const VALUE_BYTES: usize = 50_000;
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path()).unwrap();
+    let mut transaction = store.begin_transaction().unwrap();
+    (1..=6).for_each(|index| transaction.put(&[index / 4 + 1, index], &[0xab; VALUE_BYTES]).unwrap());
+    transaction.commit().unwrap();
+    let path = directory.path().join("data.mdb");
+    let (content, file) = (std::fs::read(&path).unwrap(), std::fs::File::options().write(true).open(&path).unwrap());
+    for (index, _) in content.chunks(4096).enumerate().filter(|(_, page)| page.iter().all(|&byte| byte == 0xab)) {
+        std::os::unix::fs::FileExt::write_all_at(&file, &[0], index as u64 * 4096).unwrap();
+    }
+    let snapshot = store.take_snapshot().unwrap();
+    let lengths = snapshot.scan_keys(&[]).unwrap().map(|entry| entry.unwrap().1.len());
+    assert_eq!(Vec::from_iter(lengths), [VALUE_BYTES; 6]);
+    assert!(snapshot.get(&[1, 1]).is_err());
+    let mut transaction = store.begin_transaction().unwrap();
+    transaction.delete_prefix(&[1]).unwrap();
+    transaction.delete(&[2, 5]).unwrap();
+    transaction.commit().unwrap();
+    assert_eq!(store.take_snapshot().unwrap().scan_keys(&[]).unwrap().count(), 2);
+}

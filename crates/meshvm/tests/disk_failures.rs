@@ -7,11 +7,12 @@ use std::io::Write;
 use std::process::Child;
 
 use meshvm_admin::{ClusterOptions, ShardHealth, wait_until};
+use meshvm_chaos::DiskFiller;
 use meshvm_protocol::NodeId;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::{SeedableRng, rngs::StdRng};
 
-use self::support::{TIMEOUT, TestCluster, build_command, wait_for_exit};
+use self::support::{Sandbox, TIMEOUT, TestCluster, build_command, wait_for_exit};
 
 const PROGRAM: &str = "
 from meshvm import add, hop
@@ -34,10 +35,15 @@ fn start_cluster() -> TestCluster {
 
 /// Restarts the node so that `calls` fail in its subdirectory `directory` once the file `trigger` exists.
 fn restart_with_fault(test: &TestCluster, id: u32, calls: &str, directory: &str) -> Child {
+    restart_with_arguments(test, id, calls, directory, &[])
+}
+
+/// Like `restart_with_fault`, with further `arguments` of `node start`.
+fn restart_with_arguments(test: &TestCluster, id: u32, calls: &str, directory: &str, arguments: &[String]) -> Child {
     let node = test.cluster.get_node(NodeId(id));
     node.kill().unwrap();
     let mut command = build_command(["--log=error", "node", "start", "--data-dir"]);
-    command.arg(&node.data_directory).env("LD_PRELOAD", test.sandbox.get_path("failing_disk.so"));
+    command.arg(&node.data_directory).args(arguments).env("LD_PRELOAD", test.sandbox.get_path("failing_disk.so"));
     command.env("FAULT_CALLS", calls).env("FAULT_PATH", node.data_directory.join(directory));
     let child = test.sandbox.spawn_command(command.env("FAULT_TRIGGER", test.sandbox.get_path("trigger")));
     wait_until("the cluster is healthy", TIMEOUT, || Ok(test.cluster.get_health().is_healthy)).unwrap();
@@ -77,6 +83,30 @@ fn nothing_commits_while_two_logs_fail_and_the_job_then_runs_once() {
         let counts: Vec<_> = records.iter().map(|record| &record["value"]["count"]).collect();
         assert_eq!(counts, [job_count * PROGRAM_COUNT; 10]);
     }
+}
+
+#[test]
+fn node_whose_write_fails_on_a_full_disk_restarts_until_there_is_room() {
+    let files = Sandbox::new();
+    let filler = DiskFiller::new(&files.get_path(""));
+    let test = &start_cluster();
+    let mut node =
+        restart_with_arguments(test, 1, "write", "wal", &[filler.format_node_argument().replace("{id}", "1")]);
+    // Below the reserve, and above what a deletion needs.
+    filler.limit_free_bytes(NodeId(1), Some(16 << 20)).unwrap();
+    test.sandbox.write_file("trigger", "");
+    wait_until("node 1 is down", TIMEOUT, || {
+        test.run_client(&["job", "list"]);
+        Ok(test.cluster.get_health().nodes[0].gauges.is_empty())
+    })
+    .unwrap();
+    std::fs::remove_file(test.sandbox.get_path("trigger")).unwrap();
+    test.wait_for_health("node 1 has restarted", |health| health.nodes[0].full_disk.is_some());
+    filler.limit_free_bytes(NodeId(1), None).unwrap();
+    test.wait_for_health("the cluster is healthy", |health| health.is_healthy);
+    assert!(node.try_wait().unwrap().is_none());
+    node.kill().unwrap();
+    node.wait().unwrap();
 }
 
 /// After a power cut, only the sync marker shows that the last segment is missing.

@@ -174,7 +174,10 @@ impl Context {
     /// The memtable bytes that one step of a deletion on `shard` may take, at most `bytes_max`.
     pub(crate) fn limit_deletion_step(&self, shard: ShardId, bytes_max: usize) -> usize {
         let shortages = self.iter_shortages(shard, SpaceUse::NewData);
-        let limits = shortages.map(|(_, estimate)| estimate.current.free_bytes / DELETION_STEP_DIVISOR);
+        // A node whose checkpoint is blocked reports no free space, but still takes entries.
+        let limits = shortages.map(|(_, SpaceEstimate { current, .. })| {
+            current.free_bytes.max(2 * current.get_threshold(SpaceUse::Deletion)) / DELETION_STEP_DIVISOR
+        });
         limits.fold(bytes_max as u64, u64::min) as usize
     }
 

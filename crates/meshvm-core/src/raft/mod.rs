@@ -58,6 +58,8 @@ pub(crate) struct RaftServices {
     pub failover_priority: FailoverPriority,
     pub watermarks: WatermarkTracker,
     snapshot_download_count: usize,
+    /// By the table of each download that may proceed, the bytes of record files that it lacks.
+    snapshot_reservations: std::collections::BTreeMap<crate::store::TableId, u64>,
     snapshot_throttle: Throttle,
 }
 
@@ -76,6 +78,7 @@ impl RaftServices {
             failover_priority: FailoverPriority::default(),
             watermarks,
             snapshot_download_count: 0,
+            snapshot_reservations: Default::default(),
             snapshot_throttle: Throttle::new(context.config.snapshot_bytes_per_second),
         }
     }

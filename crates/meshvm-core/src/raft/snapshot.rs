@@ -107,6 +107,7 @@ struct Download {
     request: Option<(u64, Timestamp)>,
     /// When the rate permits the next chunk.
     resume_time: Timestamp,
+    awaits_disk: bool,
     last_progress: Timestamp,
 }
 
@@ -281,6 +282,7 @@ impl Snapshots {
                 position: SnapshotPosition::default(),
                 request: None,
                 resume_time: raft_services.snapshot_throttle.get_resume_time(),
+                awaits_disk: false,
                 last_progress: context.now,
             });
             self.tick(shard, raft_services, context);
@@ -290,6 +292,7 @@ impl Snapshots {
     fn end_download(&mut self, raft_services: &mut RaftServices) -> Option<Table> {
         let download = self.download.take()?;
         raft_services.snapshot_download_count -= 1;
+        raft_services.snapshot_reservations.remove(&download.table.id);
         Some(download.table)
     }
 
@@ -350,7 +353,8 @@ impl Snapshots {
             if download.get_silence(raft_services, now) > SILENCE_TIMEOUT {
                 return self.cancel_download(raft_services, context);
             }
-            if download.request.is_none() && now >= download.resume_time && !must_await_disk(context) {
+            download.awaits_disk = !download.reserve_space(raft_services, context) || must_await_disk(context);
+            if download.request.is_none() && now >= download.resume_time && !download.awaits_disk {
                 (download.request, self.next_message) = (Some((context.draw_random(), now)), now);
             }
         }
@@ -366,8 +370,8 @@ impl Snapshots {
                 let request = SnapshotRequest { nonce: *nonce, index, file_list_hash: *file_list_hash, position };
                 (*source, SnapshotMessage::Request(request))
             }
-            (Some(Download { source, applied: Some(applied), .. }), _) => {
-                let awaits_disk = must_await_disk(context);
+            (Some(Download { source, applied: Some(applied), awaits_disk, .. }), _) => {
+                let awaits_disk = *awaits_disk;
                 (*source, SnapshotMessage::Keepalive { index: applied.index, is_complete: false, awaits_disk })
             }
             (_, Some((source, index))) => {
@@ -386,6 +390,17 @@ impl Snapshots {
 }
 
 impl Download {
+    /// Returns whether the missing files fit beside those of the downloads that have reserved their space earlier. Copies that
+    /// share too little space would all stop halfway, whereas each finished one frees the files of its old replica.
+    fn reserve_space(&self, raft_services: &mut RaftServices, context: &Context) -> bool {
+        let Some(missing_bytes) = self.files.as_ref().map(FileReceiver::measure_missing_bytes) else { return true };
+        let reservations = &mut raft_services.snapshot_reservations;
+        let has_room = reservations.contains_key(&self.table.id)
+            || context.has_disk_room(SpaceUse::Snapshot, missing_bytes + reservations.values().sum::<u64>());
+        reservations.extend(has_room.then_some((self.table.id, missing_bytes)));
+        has_room
+    }
+
     fn store_chunk(&mut self, file_bytes: Bytes, pairs: Vec<SnapshotPair>) {
         let files = self.files.as_mut().expect("the first chunk has the list of files");
         self.table.append_received_parts(files.receive_bytes(file_bytes));

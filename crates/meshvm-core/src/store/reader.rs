@@ -170,6 +170,29 @@ impl<'a> TableReader<'a> {
         &self,
         prefix: &[u8],
         first_key: &[u8],
+        visit: impl FnMut(&[u8], ValueRef<'_>) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        self.scan_entries(prefix, first_key, true, visit)
+    }
+
+    /// Like `scan`, without reading the large values in the store. `visit` gets the length of each value that is not in the log.
+    pub(crate) fn scan_keys(
+        &self,
+        prefix: &[u8],
+        first_key: &[u8],
+        mut visit: impl FnMut(&[u8], usize) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        self.scan_entries(prefix, first_key, false, |key, value| {
+            visit(key, if let ValueRef::Inline(data) = value { data.len() } else { 0 })
+        })
+    }
+
+    #[inline]
+    fn scan_entries(
+        &self,
+        prefix: &[u8],
+        first_key: &[u8],
+        reads_values: bool,
         mut visit: impl FnMut(&[u8], ValueRef<'_>) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         let mut gap_finder = GapFinder::new(if keys::is_record(prefix) { &self.gap_caches } else { &[] });
@@ -193,7 +216,7 @@ impl<'a> TableReader<'a> {
                 }
                 Base::Store { table, .. } => {
                     assert!(!prefix.is_empty() || base_key >= &keys::get_record_end()[..], "the scan includes records");
-                    let mut entries = table.scan(prefix, base_key)?;
+                    let mut entries = table.scan(prefix, base_key, reads_values)?;
                     let cursor = create_cursor(|| Ok(entries.next().transpose()?));
                     self.merge(prefix, get_first_key, cursor, &mut gap_finder, &mut visit)?
                 }

@@ -96,6 +96,13 @@ impl FileReceiver {
         self.offset
     }
 
+    /// What the disk has yet to take.
+    pub(crate) fn measure_missing_bytes(&self) -> u64 {
+        let missing_files = self.remaining_files.iter().filter(|(_, local_file)| local_file.is_none());
+        let byte_count: u64 = missing_files.map(|(reference, _)| reference.byte_count).sum();
+        byte_count.saturating_sub(self.offset - self.file_start)
+    }
+
     /// Takes the `bytes` at [`Self::get_offset`], and returns the parts that follow the earlier ones.
     pub(crate) fn receive_bytes(&mut self, mut bytes: Bytes) -> Vec<ReceivedPart> {
         let mut parts = Vec::new();

@@ -111,9 +111,11 @@ impl StoredTable {
         &self,
         prefix: &[u8],
         first_key: &[u8],
+        reads_values: bool,
     ) -> io::Result<impl Iterator<Item = io::Result<(&[u8], &[u8])>> + use<'_>> {
-        let (store_prefix, cursor): (_, StoreCursor<'_>) =
-            (self.id.build_store_key(prefix), self.view.scan(&self.id.build_store_key(first_key))?);
+        let [store_prefix, first_key] = [prefix, first_key].map(|key| self.id.build_store_key(key));
+        let cursor: StoreCursor<'_> =
+            if reads_values { self.view.scan(&first_key)? } else { self.view.scan_keys(&first_key)? };
         let entries = cursor.take_while(move |entry| !matches!(entry, Ok((key, _)) if !key.starts_with(&store_prefix)));
         Ok(entries.map(|entry| entry.map(|(key, value)| (&key[TableId::PREFIX_BYTES..], value))))
     }

@@ -206,7 +206,7 @@ impl Table {
         mut visit: impl FnMut(LinkId) -> ControlFlow<()>,
     ) -> Result<()> {
         let mut flow = ControlFlow::Continue(());
-        self.read().scan(&keys::get_link_prefix(), &keys::encode_link(first_link), |key, _| {
+        self.read().scan_keys(&keys::get_link_prefix(), &keys::encode_link(first_link), |key, _| {
             flow = keys::decode_link(key).map_or(flow, &mut visit);
             Ok(flow)
         })?;

@@ -99,9 +99,13 @@ impl Cluster {
 
     /// Jobs 1 and 2 write in turns, so each page of the history has a small block of job 2. All of it is in the store.
     fn interleave_histories(&mut self) {
-        let write = "for index in range(900):\n    hop(data)\n    put(KEY, draw_numbers(index, COUNT))\n    hop(home)";
-        self.launch_job(1, 1, DRAW_NUMBERS, &write.replace("KEY", "'large'").replace("COUNT", "40"));
-        self.launch_job(2, 1, DRAW_NUMBERS, &write.replace("KEY", "'small'").replace("COUNT", "1"));
+        let large_writes =
+            "for index in range(900):\n    hop(data)\n    put('large', draw_numbers(index, 40))\n    hop(home)";
+        // With another period, few entries have writes of both jobs.
+        let small_writes =
+            "for index in range(600):\n    hop(data)\n    put('small', index)\n    hop(home)\n    hop(home)";
+        self.launch_job(1, 1, DRAW_NUMBERS, large_writes);
+        self.launch_job(2, 1, "", small_writes);
         while self.sum_counter("results_committed") < 2 {
             self.run_with_checkpoints(Duration::from_millis(100));
         }
@@ -146,7 +150,7 @@ fn job_and_feed_with_scattered_history_are_deleted_on_full_disks() {
             cluster.call_feed(build_installation(1, false, None));
         }
         cluster.interleave_histories();
-        cluster.fill_disks(PAUSED_FREE_BYTES);
+        cluster.fill_disks(DISK_RESERVE_BYTES / 4);
         cluster.delete_job(2);
         if has_feed {
             cluster.call_feed(FeedRequest::InstallTable(FeedTable { version: 2, ..FeedTable::default() }));
@@ -164,7 +168,7 @@ fn nearly_full_node_starts_serves_and_deletes() {
     let mut cluster = initialize_cluster();
     cluster.interleave_histories();
     cluster.delete_job(2);
-    ALL_NODES.into_iter().for_each(|id| cluster.set_free_bytes(id, DISK_RESERVE_BYTES / 10));
+    ALL_NODES.into_iter().for_each(|id| cluster.set_free_bytes(id, DISK_RESERVE_BYTES / 8));
     let old_sizes = cluster.measure_disks();
     cluster.restart_nodes();
     assert_eq!(cluster.count_partition_records(), 2);
@@ -208,7 +212,7 @@ fn queued_programs_are_deleted_in_less_space_than_their_stops_would_take() {
     for header in ["", "@atomic", "def combine(left, right): return left + right"] {
         let mut cluster = initialize_cluster();
         cluster.queue_programs(2500, header);
-        cluster.fill_disks(DISK_RESERVE_BYTES / 10);
+        cluster.fill_disks(DISK_RESERVE_BYTES / 8);
         let progress = cluster.end_programs(JobRequest::CloseJob { job: JobNumber(1) });
         assert_eq!(progress.finished_counts[&Status::Cancelled], 2499, "with {header:?}");
         cluster.delete_job(1);
@@ -304,4 +308,17 @@ fn leader_without_space_resigns_and_the_others_serve() {
     cluster.run_with_checkpoints(Duration::from_secs(5));
     assert_ne!(cluster.find_leader(DATA_SHARD), Some(leader));
     assert_eq!(cluster.count_partition_records(), 0);
+}
+
+#[test]
+fn step_of_a_purge_reads_a_bounded_part_of_the_results() {
+    let (mut cluster, job) = (initialize_cluster(), JobNumber(1));
+    cluster.launch_job(1, 600, DRAW_NUMBERS, "return draw_numbers(1, 800)");
+    cluster.run_until_result_count(600);
+    cluster.store_memtables();
+    cluster.end_programs(JobRequest::CloseJob { job });
+    let response = cluster.call_shard(HOME, ShardRequest::Jobs(JobRequest::PurgeJob { job }));
+    assert!(matches!(response, Response::Error(RequestError::Busy { progress: Some(_), .. })), "{response:?}");
+    cluster.delete_job(1);
+    cluster.assert_no_temporary_keys();
 }

@@ -312,3 +312,31 @@ fn paused_shard_gives_no_queued_stop_to_a_worker() {
     cluster.set_free_bytes(VOTER, LARGE_DISK_BYTES);
     cluster.finish_programs(10);
 }
+
+#[test]
+fn snapshots_that_fit_only_one_at_a_time_are_all_copied() {
+    const VALUE_COUNT: usize = 40;
+    let config = Config {
+        checkpoint_log_bytes: 50_000,
+        retained_log_bytes: 1,
+        snapshot_chunk_bytes: VALUE_BYTES,
+        ..Config::default()
+    };
+    let (mut cluster, shards) = (Cluster::initialize(3, config), [1, 2, 3].map(ShardId));
+    let import_version = |cluster: &mut Cluster, version: usize| {
+        for (shard, index) in shards.into_iter().flat_map(|shard| (0..VALUE_COUNT).map(move |index| (shard, index))) {
+            let seed = (2 * shard.0 as usize + version) * VALUE_COUNT + index;
+            let (partition, value) = (cluster.find_partition(shard), encode_document(&draw_text(seed, VALUE_BYTES)));
+            cluster.import_batch(shard, vec![Record { partition, key: index.to_string(), value }]);
+            cluster.run_with_checkpoints(Duration::from_millis(20));
+        }
+    };
+    import_version(&mut cluster, 0);
+    let node = cluster.get_member(VOTER).node.take();
+    cluster.run_with_checkpoints(Duration::from_secs(3));
+    import_version(&mut cluster, 1);
+    cluster.set_free_bytes(VOTER, DISK_RESERVE_BYTES * 3 / 4 + (VALUE_COUNT * VALUE_BYTES) as u64 * 7 / 4);
+    cluster.get_member(VOTER).node = node;
+    cluster.run_with_checkpoints(Duration::from_secs(20));
+    assert_eq!(cluster.get_node_status(VOTER).counters["snapshots_installed"], 3);
+}

@@ -1,6 +1,6 @@
 //! Data of unusual shapes, mostly with the default options.
 
-use meshvm_sorted_files::{DeltaWriter, KEY_BYTES_MAX, Options, ReadMode};
+use meshvm_sorted_files::{DeltaWriter, KEY_BYTES_MAX, Options, ReadMode, RunWriter};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -230,4 +230,47 @@ fn flush_reads_nothing_for_puts_and_little_for_scattered_deletes() {
     shard.flush(&create_deletes("a", (0..100_000).step_by(100))).unwrap();
     let read_count = shard.directory.get_read_count() - initial_count;
     assert!(read_count < 100, "{read_count}");
+}
+
+/// A base of 200 files, a small delta across it with a long range tombstone, and a newer delta of new keys between the others.
+fn create_interleaved_shard() -> Shard {
+    let mut shard = Shard::new(Options::create_small());
+    let records = create_incompressible_puts("a", 3000, 100);
+    let select_records = |remainder| records.clone().into_iter().skip(remainder).step_by(2).collect::<Writes>();
+    shard.flush(&select_records(0)).unwrap();
+    let mut older_writes = create_deletes("a", 1000..1400);
+    older_writes.extend(create_puts("a", [1, 999, 2999], 10));
+    shard.flush(&older_writes).unwrap();
+    shard.flush(&select_records(1)).unwrap();
+    shard
+}
+
+#[test]
+fn merge_into_the_base_stores_few_new_records_twice() {
+    let mut shard = create_interleaved_shard();
+    let initial_bytes = shard.set.get_byte_count();
+    while shard.run_merge_step(1 << 20).unwrap() {
+        assert_records(&shard.set, &shard.model);
+        let byte_count = shard.directory.get_byte_count();
+        assert!(
+            byte_count < initial_bytes * 11 / 10,
+            "the files have grown from {initial_bytes} to {byte_count} bytes"
+        );
+    }
+    assert_eq!(shard.set.get_delta_count(), 0);
+}
+
+#[test]
+fn requested_merge_begins_again_after_a_file_has_joined_the_base() {
+    let mut shard = Shard::new(Options::create_small());
+    shard.flush(&create_incompressible_puts("a", 500, 100)).unwrap();
+    shard.flush(&create_puts("a", [400], 10)).unwrap();
+    shard.merger.request_full_merge();
+    shard.run_merge_step(1).unwrap();
+    let (writes, mut writer) = (create_puts("b", [0], 10), RunWriter::new(&shard.store, false));
+    writes.iter().for_each(|(key, value)| writer.push(key, value.as_deref()).unwrap());
+    shard.commit(shard.set.add_file(writer.finish().unwrap().get_files()[0].clone()), &writes).unwrap();
+    shard.finish_merges().unwrap();
+    assert_eq!(shard.set.get_delta_count(), 0);
+    assert_records(&shard.set, &shard.model);
 }

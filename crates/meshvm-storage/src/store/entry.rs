@@ -142,9 +142,11 @@ impl<'a> Entry<'a> {
         self.check_previous_key(previous_key.map_or(NO_KEY_HASH, hash_key))
     }
 
-    /// Returns the first entry whose key is not less than `key`, which must not be empty or above [`SUMMARY_KEY`].
+    /// Returns the first entry whose key is not less than `key`, which must not be empty or above [`SUMMARY_KEY`]. A large value
+    /// is not verified.
     pub(super) fn find_lower_bound(key: &[u8], database: Database, transaction: &'a RoTxn) -> heed::Result<Self> {
-        let entry = Self::parse(database.get_greater_than_or_equal_to(transaction, key)?, database, transaction)?;
+        let found = database.get_greater_than_or_equal_to(transaction, key)?;
+        let entry = Self::parse_without_large_value(found, database, transaction)?;
         entry.check_lower_bound(key, database, transaction)?;
         Ok(entry)
     }

@@ -126,11 +126,30 @@ impl StoreSnapshot {
 
     /// Returns the entries from `first_key` on, in ascending key order. An error is the last item.
     pub fn scan(&self, first_key: &[u8]) -> io::Result<impl Iterator<Item = io::Result<(&[u8], &[u8])>> + use<'_>> {
+        self.scan_entries(first_key, true)
+    }
+
+    /// Like [`Self::scan`], but it reads only the last page of a value above 4 KiB. Only the length of such a value is verified.
+    pub fn scan_keys(
+        &self,
+        first_key: &[u8],
+    ) -> io::Result<impl Iterator<Item = io::Result<(&[u8], &[u8])>> + use<'_>> {
+        self.scan_entries(first_key, false)
+    }
+
+    fn scan_entries(
+        &self,
+        first_key: &[u8],
+        verifies_large_values: bool,
+    ) -> io::Result<impl Iterator<Item = io::Result<(&[u8], &[u8])>> + use<'_>> {
         let (Store { database, paths, .. }, first_key) = (&self.store, first_key.clamp(LEAST_KEY, SUMMARY_KEY));
         let mut verified_page = None;
         let parse_entry = move |found| {
             let entry = Entry::parse_unverified(found, *database, &self.transaction)?;
-            self.verify_checksum(&entry).map(|()| entry)
+            if verifies_large_values || !entry.is_large() {
+                self.verify_checksum(&entry)?;
+            }
+            heed::Result::Ok(entry)
         };
         let (mut cursor, mut first_entry) = paths.call_lmdb(|| {
             let mut cursor = database.range(&self.transaction, &(Bound::Included(first_key), Bound::Unbounded))?;

@@ -5,7 +5,7 @@
 
 use std::ops::ControlFlow;
 
-use meshvm_protocol::{JobNumber, RequestError, Response, SpaceUse};
+use meshvm_protocol::{BATCH_BYTES, JobNumber, RequestError, Response, SpaceUse};
 use rustc_hash::FxHashMap;
 
 use crate::codec::decode;
@@ -23,6 +23,11 @@ use crate::store::{Key, Memtable, keys, policy};
 const MEMTABLE_SHARE_DIVISOR: usize = 32;
 /// With a tiny memory budget each request waits for a checkpoint, so smaller batches would make a purge very slow.
 const KEY_COUNT_MIN: usize = 64;
+
+/// The scan reads one page of a longer value.
+const SCANNED_VALUE_BYTES_MAX: usize = 4096;
+/// Of an encoded `RetainedInput::Launch`: its variant and its serial.
+const LAUNCH_REFERENCE_BYTES_MAX: usize = 11;
 
 /// A purge that this leader has begun.
 #[derive(Default)]
@@ -84,21 +89,27 @@ impl Purger {
             self.purges.insert(job, Purge { deleted_count, ..purge });
             return Ok(tail.write_and_respond(deletions, request, report_progress(deleted_count), shard, context)?);
         }
+        let (reader, mut read_bytes) = (tail.read(shard), 0);
         for prefix in policy::iter_job_prefixes(job, policy::Purge::HomePrefix) {
-            tail.read(shard).scan(&prefix, &purge.next_key, |key, value| {
-                if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {
+            reader.scan_keys(&prefix, &purge.next_key, |key, value_bytes| {
+                if read_bytes > BATCH_BYTES
+                    || (deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max)
+                {
                     next_key.get_or_insert_with(|| Key::from_slice(key));
                     return Ok(ControlFlow::Break(()));
                 }
                 deletions.delete(key.into());
+                read_bytes += value_bytes.min(SCANNED_VALUE_BYTES_MAX);
                 if keys::is_retained_input(key)
-                    && let RetainedInput::Launch { serial } = decode(value.expect_inline())?
+                    && value_bytes <= LAUNCH_REFERENCE_BYTES_MAX
+                    && let Some(RetainedInput::Launch { serial }) = reader.get_inline(key)?.map(decode).transpose()?
                 {
                     deletions.delete(keys::encode_launch_input(serial));
                 }
                 Ok(ControlFlow::Continue(()))
             })?;
         }
+        drop(reader);
         context.memory.checkpoint_lag.record_writes(job, deletions.len());
         let mut response = Response::Done;
         if let Some(next_key) = next_key {
