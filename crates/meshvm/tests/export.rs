@@ -12,6 +12,8 @@ mod combining;
 mod credits;
 #[path = "export/history.rs"]
 mod history;
+#[path = "export/limits.rs"]
+mod limits;
 #[path = "export/lost_operations.rs"]
 mod lost_operations;
 #[path = "export/lost_results.rs"]

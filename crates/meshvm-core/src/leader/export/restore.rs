@@ -306,6 +306,8 @@ fn load_states(
 ) -> Result<Memtable, Failure> {
     let mut writes = Memtable::default();
     for (LaunchedProgram { job, program_id, .. }, state) in states {
+        // Excludes the last state, because a single one may be larger.
+        check_length("the batch of states", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
         check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
         check_length("a trace", state.trace.len(), TRACE_BYTES_MAX)?;
         check_shard(&program_id, context.map.locate_program(job, &program_id), shard.id)?;
@@ -319,7 +321,6 @@ fn load_states(
             writes.put(keys::encode_restored_state(job, &program_id), encode(&state)[..].into());
         }
     }
-    check_length("the batch of states", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
     Ok(writes)
 }
 
