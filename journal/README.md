@@ -300,12 +300,14 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1302: a restore forgets the ids of operations](bugs/B1302-restore-forgets-operation-ids.md)
 - [B1303: a recovery forgets the ids of operations without asking](bugs/B1303-recovery-forgets-operation-ids.md)
 - [B1304: a restore and an import of a URL leave a mix of both](bugs/B1304-restore-splits-a-url-import.md)
+- [B1305: one large parent makes a backup impossible to restore](bugs/B1305-large-state-makes-a-backup-unrestorable.md)
 - [B1306: `restore URL` drops the partition lists of sweeps](bugs/B1306-url-restore-drops-sweep-lists.md)
 - [B1307: after a recovery and a restore, the repeat of a finished sweep fails](bugs/B1307-restore-omits-lost-sweep-lists.md)
 - [B1308: a feed lacks the first writes after a recovery](bugs/B1308-feed-misses-writes-after-a-recovery.md)
 - [B131: With a small budget, a huge job delays a small one by seconds](bugs/B131-burst-after-checkpoint.md)
 - [B1311: One wrong clock makes the retention delete new jobs](bugs/B1311-clock-expires-new-jobs.md)
 - [B1312: After a wrong clock at `cluster init`, an old directory stops the current nodes](bugs/B1312-clock-selects-the-founding.md)
+- [B1313: every local user can read a backup at a `file://` URL](bugs/B1313-url-backup-readable-by-others.md)
 - [B1314: `list.sort(key=...)` removed the ETag, and `put` lost an update](bugs/B1314-sort-with-key-removes-etag.md)
 - [B1315: a `scan` after a `get` disabled the check of `delete`](bugs/B1315-scan-disables-check-of-delete.md)
 - [B1316: a child ran its function's module without the package, and without its parent's other imports](bugs/B1316-child-skips-imports-of-its-parent.md)
@@ -341,6 +343,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B136: `cluster init` founds a shard that has lost its first commit](bugs/B136-founding-over-a-lost-commit.md)
 - [B137: a job that is repeated after the restore of a 0.1.0 backup writes again](bugs/B137-repeat-after-version-1-restore.md)
 - [B1374: `POST /v1/imports` refused every import option](bugs/B1374-http-url-import-options.md)
+- [B1377: a backup fails beside `lost+found`, and deletes the files of other programs](bugs/B1377-backup-deletes-files-of-other-programs.md)
 - [B1379: a directory with only markers imported nothing, and succeeded](bugs/B1379-directory-of-markers.md)
 - [B138: a panic of the VM dropped writes of a program that was not reported aborted](bugs/B138-panic-drops-writes.md)
 - [B1383: imports over HTTP and from Python lacked their warnings](bugs/B1383-import-warnings-missing.md)
@@ -381,6 +384,9 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B150: the command that ended last lost its output](bugs/B150-output-of-later-run-lost.md)
 - [B151: a file with other categories in each row group was refused](bugs/B151-parquet-categories-per-row-group.md)
 - [B152: `--decimal-separator ,` multiplied a Parquet decimal by 1,000](bugs/B152-parquet-decimal-with-comma.md)
+- [B1520: a prune deletes files that the backup or the restore of another cluster needs](bugs/B1520-clusters-that-share-a-backup-url.md)
+- [B1521: a restore point with very many files refuses all later backups](bugs/B1521-large-restore-point-refuses-backups.md)
+- [B1522: a prune syncs none of its deletions](bugs/B1522-prune-syncs-no-deletion.md)
 - [B153: a footer that counted no rows imported none](bugs/B153-parquet-zero-row-footer.md)
 - [B154: enum members, int keys and empty filters selected something else](bugs/B154-python-enum-arguments.md)
 - [B1540: `job changes` omits a part of a committed atomic program](bugs/B1540-changes-omit-a-committed-atomic-program.md)

@@ -18,6 +18,19 @@ A review of the plan found this schedule: a backup skips a file that exists, a c
 A file with the right name and size may still have changed, and every later restore point would inherit that. Reading all files back would make each backup a full download. So
 the manifest has each object's version, and the next backup uploads a file again, under its old name, if that differs.
 
+That missed damage which changes no version (B901), and a backup that shares such a file cannot be restored. So a backup now also reads the files that it shares, although that is a full download.
+
+## Several clusters
+
+| Option | Verdict |
+|---|---|
+| A lock file for each backup and prune | A lost cluster leaves it, and only a clock or an operator could remove it before the next backup. |
+| A URL belongs to one cluster id | The cluster that replaces a lost one must go on writing there, and ids need not differ. |
+| A backup lists its files before it writes its manifest | It did that already. The deletion can follow the listing. |
+| A backup that finds a rival deletes its own manifest | A prune may have kept just that one. Two rivals can also both withdraw. |
+| **A backup succeeds only if its restore point alone has the highest number after the write** | A prune selects a file of a restore point only if it keeps another with at least that number, and some such one stays for ever. It needs no new file. |
+| **A restore writes a pin** | A stale pin costs only storage. It is a copy of the manifest, because a prune can delete that before it sees the pin. A failure to write it is ignored: a full or read-only volume must not refuse a restore. |
+
 ## Records
 
 | Option | Verdict |

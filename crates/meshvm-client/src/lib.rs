@@ -55,7 +55,8 @@ pub use admin::restore::{LoadedJobs, RestoreSource};
 pub use admin::tokens::{TokenChange, TokenList, TokenListing};
 pub use admin::upgrade::UpgradeReport;
 pub use admin::url_backups::{
-    BackupSummary, PrunePlan, PruneSummary, RestorePlan, RestorePointList, RestorePointSummary, RestoreSummary,
+    BackupSummary, PrunePlan, PruneReport, PruneSummary, RestorePlan, RestorePointList, RestorePointSummary,
+    RestoreSummary,
 };
 pub use arguments::{
     CallArguments, DEFAULT_FEED_RETENTION, ExportArguments, FeedCreateArguments, FeedReadArguments,

@@ -32,6 +32,8 @@ mod restore_repeats;
 mod restored_jobs;
 #[path = "export/running_programs.rs"]
 mod running_programs;
+#[path = "export/shared_urls.rs"]
+mod shared_urls;
 mod support;
 #[path = "export/url_backups.rs"]
 mod url_backups;

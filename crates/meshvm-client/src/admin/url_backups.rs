@@ -50,6 +50,16 @@ pub struct PruneSummary {
     pub deleted_byte_count: u64,
 }
 
+/// The summary of a prune's operation. That of cluster version 4 has no warnings.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PruneReport {
+    #[serde(flatten)]
+    pub summary: PruneSummary,
+    /// One for each pin of a restore, which keeps the files of its restore point.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
+}
+
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestorePlan {
     /// By default, the latest.

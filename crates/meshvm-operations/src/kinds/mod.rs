@@ -52,6 +52,7 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<String> {
 pub(crate) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
     match coordinator.operation.definition.kind {
         OperationKind::Backup => backup::create::clean_up(coordinator).await,
+        OperationKind::Restore => backup::restore::clean_up(coordinator).await,
         OperationKind::Export => export::clean_up(coordinator).await,
         OperationKind::Import => import::clean_up(coordinator).await,
         _ => Ok(()),

@@ -3,6 +3,7 @@
 //! Each access resolves the links of its path, checks that the result is within the location, and then opens that one
 //! component at a time without following a link. So a link that is replaced in between fails the access.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::ErrorKind::{NotADirectory, NotFound};
@@ -12,16 +13,20 @@ use std::path::{Path, PathBuf};
 
 use meshvm_formats::{DirectoryFile, LocalAccess, LocalTree};
 use meshvm_protocol::{ErrorKind, StorageUrl};
-use rustix::fs::{AtFlags, Mode, OFlags, fsync, mkdirat, openat, renameat, unlinkat};
+use rustix::fs::{AtFlags, Mode, OFlags, fstat, fsync, mkdirat, openat, renameat, unlinkat};
 use rustix::io::Errno;
 use walkdir::WalkDir;
 
 use crate::error::{Error, Result};
 
 const DIRECTORY_FLAGS: OFlags = OFlags::DIRECTORY.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
-/// The umask applies to both.
-const FILE_MODE: Mode = Mode::from_raw_mode(0o666);
-const DIRECTORY_MODE: Mode = Mode::from_raw_mode(0o777);
+
+/// Returns the mode for a new directory in `parent`, to which the umask applies. Only the owner has access, unless the
+/// set-group-ID bit marks `parent` as shared by its group.
+fn choose_directory_mode(parent: &OwnedFd) -> io::Result<Mode> {
+    let is_shared = Mode::from_raw_mode(fstat(parent)?.st_mode).contains(Mode::SGID);
+    Ok(if is_shared { Mode::RWXU | Mode::RWXG } else { Mode::RWXU })
+}
 
 fn get_local_path(url: &StorageUrl) -> PathBuf {
     Path::new("/").join(url.get_path())
@@ -100,7 +105,7 @@ impl LocalLocation {
         for name in parent.strip_prefix(anchor).expect("the anchor is a prefix") {
             directory = match openat(&directory, name, flags, Mode::empty()) {
                 Err(Errno::NOENT) if creates_directories => {
-                    mkdirat(&directory, name, DIRECTORY_MODE)
+                    mkdirat(&directory, name, choose_directory_mode(&directory)?)
                         .or_else(|error| (error == Errno::EXIST).then_some(()).ok_or(error))?;
                     sync_directory(&directory)?;
                     openat(&directory, name, flags, Mode::empty())?
@@ -138,8 +143,9 @@ impl LocalLocation {
     pub(super) fn write_resolved_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
         let (directory, name) = self.open_parent(path, true)?;
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let mode = choose_directory_mode(&directory)? - (Mode::XUSR | Mode::XGRP);
         let mut attempts = (1_u32..).map(|number| format!("{}#{number}", name.display())).map(|partial_name| {
-            openat(&directory, &partial_name, flags, FILE_MODE).map(|file| (File::from(file), partial_name))
+            openat(&directory, &partial_name, flags, mode).map(|file| (File::from(file), partial_name))
         });
         let (mut file, partial_name) =
             attempts.find(|attempt| !matches!(attempt, Err(Errno::EXIST))).expect("the range has no end")?;
@@ -151,9 +157,22 @@ impl LocalLocation {
         sync_directory(&directory)
     }
 
-    /// A file that does not exist is no error.
-    pub(super) fn delete_file(&self, url: &StorageUrl) -> Result<()> {
-        self.delete_resolved_file(&self.resolve_entry(url)?).map_err(|cause| convert_file_error("delete", url, cause))
+    /// Tries each of `urls`, syncs their directories, and returns the first error. A file that does not exist is no error.
+    pub(super) fn delete_files(&self, urls: &[StorageUrl]) -> Result<()> {
+        let mut last_deletions = BTreeMap::new();
+        let outcomes = Vec::from_iter(urls.iter().map(|url| {
+            let path = self.resolve_entry(url)?;
+            self.delete_resolved_file(&path).map_err(|cause| convert_file_error("delete", url, cause))?;
+            last_deletions.insert(path.parent().map(Path::to_owned), (url, path));
+            Ok(())
+        }));
+        for (url, path) in last_deletions.into_values() {
+            match self.open_parent(&path, false).and_then(|(parent, _)| sync_directory(&parent)) {
+                Err(cause) if !is_absent(&cause) => return Err(convert_file_error("delete", url, cause)),
+                _ => {}
+            }
+        }
+        outcomes.into_iter().collect()
     }
 
     pub(super) fn delete_resolved_file(&self, path: &Path) -> io::Result<()> {
@@ -163,12 +182,15 @@ impl LocalLocation {
     }
 
     pub(super) fn remove_partial_files(&self, url: &StorageUrl, is_own_name: impl Fn(&str) -> bool) -> Result<()> {
-        let is_partial = |name: &str| parse_partial_name(name).is_some_and(&is_own_name);
-        let remove_if_partial = |entry: walkdir::DirEntry| match entry.file_name().to_str().is_some_and(is_partial) {
+        let root = self.resolve_url(url)?;
+        let is_partial = |path: &Path| {
+            path.strip_prefix(&root).ok().and_then(Path::to_str).and_then(parse_partial_name).is_some_and(&is_own_name)
+        };
+        let remove_if_partial = |entry: walkdir::DirEntry| match is_partial(entry.path()) {
             true if entry.file_type().is_file() => self.delete_resolved_file(entry.path()),
             _ => Ok(()),
         };
-        let outcomes = WalkDir::new(self.resolve_url(url)?).into_iter().map(|entry| remove_if_partial(entry?));
+        let outcomes = WalkDir::new(&root).into_iter().map(|entry| remove_if_partial(entry?));
         let cause = outcomes.filter_map(Result::err).find(|cause| cause.kind() != NotFound);
         cause.map_or(Ok(()), |cause| Err(convert_file_error("delete files in", url, cause)))
     }

@@ -60,6 +60,11 @@ impl Store {
         Ok(Self { backend, url, location, lease, file_ids: Rc::default() })
     }
 
+    /// Returns the store of the objects below `directory`.
+    pub(crate) fn open_directory(&self, directory: &str) -> Result<Self> {
+        Ok(Self { url: self.url.join(directory).map_err(Error::permanent)?, file_ids: Rc::default(), ..self.clone() })
+    }
+
     /// Returns the URL of `name`, for messages.
     pub(crate) fn describe_object(&self, name: &str) -> String {
         self.url.join(name).map_or_else(|_| format!("{name:?} in {}", self.url), |url| url.to_string())
@@ -241,7 +246,7 @@ impl Store {
         self.run_change(change).await?
     }
 
-    /// Objects that do not exist are no error.
+    /// Deletes durably. Objects that do not exist are no error.
     pub(crate) async fn delete(&self, names: &[String]) -> Result<()> {
         /// S3 deletes this many with one request.
         const BATCH_LENGTH: usize = 1000;
@@ -256,10 +261,7 @@ impl Store {
     async fn delete_objects(&self, names: &[String]) -> Result<()> {
         if self.url.get_scheme() == Scheme::File {
             let urls = self.join_names(names.iter().map(String::as_str))?;
-            let delete_files = move |location: &LocalLocation| {
-                Vec::from_iter(urls.iter().map(|url| location.delete_file(url))).into_iter().collect()
-            };
-            return self.access_location(delete_files).await;
+            return self.access_location(move |location| location.delete_files(&urls)).await;
         }
         let paths = self.resolve_names(names.iter().map(String::as_str)).await?;
         let outcomes = self.backend.delete_stream(stream::iter(paths).map(Ok).boxed()).collect::<Vec<_>>().await;
@@ -269,7 +271,7 @@ impl Store {
     }
 
     /// Deletes what interrupted writes have left in a `file://` directory, which `list` omits. No task may be writing.
-    /// `is_own_name` gets file names without their directories.
+    /// `is_own_name` gets the names that the writes would have created.
     pub(crate) async fn remove_partial_files(&self, is_own_name: impl Fn(&str) -> bool + Send + 'static) -> Result<()> {
         if self.url.get_scheme() != Scheme::File {
             return Ok(());

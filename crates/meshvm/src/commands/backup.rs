@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use meshvm_client::{
-    BackupCounts, BackupSummary, OperationArguments, OperationStatus, PathOrUrl, PruneSummary, RestoreOptions,
+    BackupCounts, BackupSummary, OperationArguments, OperationStatus, PathOrUrl, PruneReport, RestoreOptions,
     RestorePlan, RestorePointList, RestoreSummary, StorageUrl, VerifiedBackup,
 };
 use serde::Serialize;
@@ -140,7 +140,8 @@ fn describe_backup(status: &OperationStatus) -> Result<String> {
 }
 
 fn describe_prune(status: &OperationStatus) -> Result<String> {
-    let summary: PruneSummary = status.parse_summary()?;
+    let PruneReport { summary, warnings } = status.parse_summary()?;
+    warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     Ok(format!(
         "deleted {} and {} with {}; kept {}",
         format_count(summary.deleted_restore_points.len() as u64, "restore point"),

@@ -2,10 +2,13 @@
 
 use meshvm_admin::wait_until;
 use meshvm_client::decode_job_blocks;
-use meshvm_protocol::{CLUSTER_VERSION_5, ChildState, JobEntry, ProgramState, INPUT_BYTES_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX};
+use meshvm_protocol::{
+    CLUSTER_VERSION_5, ChildState, INPUT_BYTES_MAX, JobEntry, KEY_BYTES_MAX, NAME_BYTES_MAX, PARTITION_BYTES_MAX,
+    ProgramState, RECORD_BYTES_MAX,
+};
+use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
-use rand::SeedableRng;
 use serde_json::{Value, json};
 
 use crate::Bank;
@@ -104,7 +107,8 @@ fn backup_with_everything_at_its_limit_is_restored_from_a_directory_and_from_a_u
     let constants = format!("RECORD_TEXT_BYTES = {}\nCONSTANT = '{}'", RECORD_BYTES_MAX - 5, create_text(500 << 10));
     source.write_program("result.py", &format!("{constants}\n{RESULT_SOURCE}"));
     source.write_program("tree.py", TREE_SOURCE);
-    let [program_id, result_job, combined_job, failed_job, operation_id] = [(); 5].map(|()| create_text(NAME_BYTES_MAX));
+    let [program_id, result_job, combined_job, failed_job, operation_id] =
+        [(); 5].map(|()| create_text(NAME_BYTES_MAX));
     let largest_input = json!(create_text(INPUT_BYTES_MAX - 5));
     let result_run = "result.py --parameters-file parameters.json";
     for (job_id, input, arguments, expected_code) in [

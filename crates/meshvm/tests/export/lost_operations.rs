@@ -21,7 +21,7 @@ const RECOVER: &str = "cluster recover --accept-data-loss --forget-jobs --json";
 
 impl Bank {
     /// Starts the backup `id`, which stores its plan and then waits until the returned cuts are closed.
-    fn start_blocked_backup(&self, location: &Location, id: &str) -> Vec<CutId> {
+    pub(crate) fn start_blocked_backup(&self, location: &Location, id: &str) -> Vec<CutId> {
         let cuts = Vec::from_iter((0..16).map(|index| self.open_cut(index, CUT_TIMEOUT_MAX)));
         location.run_json(self, &format!("backup --operation-id {id} --detach"));
         let start_epoch = self.runtime.block_on(self.client.read_operation(id)).unwrap().start_epoch.0;
@@ -37,7 +37,7 @@ impl Bank {
         cuts
     }
 
-    fn close_cuts(&self, cuts: Vec<CutId>) {
+    pub(crate) fn close_cuts(&self, cuts: Vec<CutId>) {
         for (id, shard) in cuts.into_iter().flat_map(|id| self.client.map().data_shards().map(move |shard| (id, shard)))
         {
             self.send_request(shard, ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::Close))).unwrap();

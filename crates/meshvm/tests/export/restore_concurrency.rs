@@ -15,7 +15,7 @@ use crate::support::{TIMEOUT, wait_for_exit};
 
 impl Bank {
     /// Starts the job `service`, which has had a call, and has an atomic program that never ends.
-    fn start_endless_service(&self) {
+    pub(crate) fn start_endless_service(&self) {
         self.write_program("service.py", "@atomic\ndef main(name):\n while name == 0: pass");
         self.run_command("run service.py --input=0 --detach --job-id=service --gas=1000000000000000").assert_success();
         self.call_credit("service", "call").unwrap();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use meshvm_admin::wait_until;
+use meshvm_protocol::STEP_OUTPUT_BYTES_MAX;
 use serde_json::{Value, json};
 
 use crate::Bank;
@@ -180,6 +181,45 @@ fn damaged_latest_restore_point_neither_hides_the_earlier_one_nor_lets_a_prune_d
     }
     // The files have other modification times, as after a copy.
     assert_eq!(location.run_json(&bank, "backup prune --keep 1")["deleted_restore_points"], json!([first_id]));
+}
+
+#[test]
+fn damage_that_changes_no_version_stops_a_prune_and_is_repaired_by_the_next_backup() {
+    let location = Location::create();
+    let (source, target) = (location.start_cluster(1), location.start_cluster(1));
+    source.import_parcels(0..1000, 0);
+    source.delete_partition(0);
+    location.run_json(&source, "backup");
+    location.run_json(&source, "backup");
+    for (path, mut content) in read_files(&location.0.path().join("backups/files")) {
+        let (modification_time, offset) = (path.metadata().unwrap().modified().unwrap(), content.len() / 2);
+        content[offset] ^= 1;
+        std::fs::write(&path, content).unwrap();
+        std::fs::File::open(&path).unwrap().set_modified(modification_time).unwrap();
+    }
+    let files = read_files(location.0.path());
+    source.run_command(&format!("backup prune {} --keep 1", location.get_url())).assert_error("is damaged");
+    assert!(read_files(location.0.path()) == files);
+    let summary = location.run_json(&source, "backup");
+    assert_eq!(summary["uploaded_byte_count"], summary["byte_count"]);
+    location.run_json(&source, "backup prune --keep 1");
+    location.run_json(&target, "restore");
+    assert!(target.export_sorted() == source.export_sorted());
+}
+
+#[test]
+fn restore_point_whose_file_names_exceed_the_output_of_a_step_does_not_refuse_the_next_backup() {
+    let location = Location::create();
+    let bank = location.start_cluster(1);
+    bank.import_parcels(0..1000, 0);
+    let first_summary = location.run_json(&bank, "backup");
+    let (path, content) = read_files(&location.0.path().join("backups/points")).pop_first().unwrap();
+    let mut manifest: Value = meshvm_client::decode_manifest(&content, "the manifest").unwrap();
+    let create_file = |index| json!({"name": format!("files/{}/{index}", "x".repeat(4096)), "byte_count": 1});
+    manifest["catalog_files"].as_array_mut().unwrap().extend((0..STEP_OUTPUT_BYTES_MAX / 4096).map(create_file));
+    std::fs::write(path, meshvm_client::encode_manifest(&manifest).unwrap()).unwrap();
+    let summary = location.run_json(&bank, "backup");
+    assert!(summary["uploaded_byte_count"].as_u64() < first_summary["uploaded_byte_count"].as_u64(), "{summary}");
 }
 
 #[test]

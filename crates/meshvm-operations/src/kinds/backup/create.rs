@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use meshvm_client::{BackupHeader, BackupSummary, JobPart, JobTally, encode_manifest};
 use meshvm_protocol::{BackupId, CutScope, ErrorKind, JobNumber, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::point::{FILE_DIRECTORY, Manifest, PointId, ShardFiles, StoredFile, is_backup_file, list_points};
+use super::point::{FILE_DIRECTORY, Manifest, PointId, ShardFiles, StoredFile, list_points, remove_partial_files};
 use super::uploads::{UploadJobs, UploadRecords, UploadedJobs, Uploader};
 use crate::coordinator::{Coordinator, StoredCut};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::store::{ObjectInfo, Store};
 
 const PLAN_STEP: &str = "plan";
@@ -20,6 +21,7 @@ struct Plan {
     point: PointId,
     version_1_jobs: Vec<JobNumber>,
     /// By shard, also the metadata shard, the files of the latest restore point. Those that are damaged have no version.
+    /// The step's output omits them and their nodes, because its size is limited.
     earlier_files: Vec<Vec<StoredFile>>,
     /// By data shard, the node of those files.
     earlier_nodes: Vec<NodeId>,
@@ -34,8 +36,9 @@ impl Plan {
 
     fn summarize_backup(&self, manifest: &Manifest) -> BackupSummary {
         let intact_files = self.earlier_files.iter().flatten().filter(|file| file.version.is_some());
-        let shared_names = BTreeSet::from_iter(intact_files.map(|file| &file.name));
-        let uploads = Vec::from_iter(manifest.iter_files().filter(|file| !shared_names.contains(&file.name)));
+        let shared_files = BTreeSet::from_iter(intact_files.map(|file| (&file.name, &file.version)));
+        let is_uploaded = |file: &&StoredFile| !shared_files.contains(&(&file.name, &file.version));
+        let uploads = Vec::from_iter(manifest.iter_files().filter(is_uploaded));
         BackupSummary {
             point: manifest.summarize(self.point),
             uploaded_file_count: uploads.len() as u64,
@@ -49,16 +52,26 @@ pub(super) async fn list_files(store: &Store) -> Result<BTreeMap<String, ObjectI
 }
 
 async fn create_plan(coordinator: &Coordinator) -> Result<Plan> {
-    let store = coordinator.get_store()?;
-    let latest_point = list_points(store).await?.pop();
+    let latest_point = list_points(coordinator.get_store()?).await?.pop();
     let number = latest_point.map_or(1, |point| point.number.saturating_add(1));
-    let mut plan = Plan {
+    Ok(Plan {
         point: PointId { number, nonce: coordinator.operation.nonce as u32 },
         version_1_jobs: coordinator.client.list_version_1_jobs().await?,
         earlier_files: Vec::new(),
         earlier_nodes: Vec::new(),
-    };
-    let Some(latest_point) = latest_point else { return Ok(plan) };
+    })
+}
+
+/// Returns the plan with the files that the backup may share.
+async fn load_plan(coordinator: &Coordinator) -> Result<Plan> {
+    let (store, mut plan) =
+        (coordinator.get_store()?, coordinator.run_step(PLAN_STEP, create_plan(coordinator)).await?);
+    // The output of cluster version 4 has them.
+    if !plan.earlier_files.is_empty() {
+        return Ok(plan);
+    }
+    let earlier_points = list_points(store).await?.into_iter().filter(|id| id.number == plan.point.number - 1);
+    let Ok(latest_point) = earlier_points.exactly_one() else { return Ok(plan) };
     let mut manifest = match Manifest::read(latest_point, store).await {
         Err(error) if error.get_kind() == ErrorKind::Permanent => {
             tracing::warn!(operation = coordinator.operation.id, "uploading all files again: {error}");
@@ -78,16 +91,29 @@ async fn create_plan(coordinator: &Coordinator) -> Result<Plan> {
     Ok(plan)
 }
 
+/// Fails if a restore point has been added since `point` got its number. A prune that keeps it may delete files of `point`.
+async fn refuse_concurrent_backup(point: PointId, store: &Store) -> Result<()> {
+    match list_points(store).await?.into_iter().find(|&id| id != point && id.number >= point.number) {
+        None => Ok(()),
+        Some(id) => Err(Error::permanent(format!(
+            "another backup has written {} meanwhile; repeat this backup, or give each cluster a URL of its own",
+            store.describe_object(&id.get_manifest_name())
+        ))),
+    }
+}
+
 pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<BackupSummary> {
-    let (store, plan) = (coordinator.get_store()?, coordinator.run_step(PLAN_STEP, create_plan(coordinator)).await?);
+    let (store, plan) = (coordinator.get_store()?, load_plan(coordinator).await?);
     // An earlier coordinator may have completed the restore point, and later ones may share its files.
     if store.find(&plan.point.get_manifest_name()).await?.is_some() {
+        refuse_concurrent_backup(plan.point, store).await?;
         return Ok(plan.summarize_backup(&Manifest::read(plan.point, store).await?));
     }
     let upload = async |coordinator: &Coordinator, cut: &StoredCut| upload_cut(coordinator, cut, &plan).await;
     let mut manifest = coordinator.run_with_cut(CutScope::RecordsAndJobs, upload).await?;
     // A task that was repeated elsewhere could still replace a file, and so change its version.
     coordinator.stop_tasks(false).await?;
+    refuse_concurrent_backup(plan.point, store).await?;
     let objects = list_files(store).await?;
     for file in manifest.iter_files_mut() {
         let object = objects.get(&file.name);
@@ -96,9 +122,10 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<BackupSummar
             file.version = object.map(|object| object.version.clone());
         }
     }
-    store.remove_partial_files(is_backup_file).await?;
+    remove_partial_files(plan.point, store).await?;
     coordinator.commit().await?;
     store.write_staged(&plan.point.get_manifest_name(), encode_manifest(&manifest)?.into()).await?;
+    refuse_concurrent_backup(plan.point, store).await?;
     Ok(plan.summarize_backup(&manifest))
 }
 
@@ -171,9 +198,10 @@ pub(crate) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
     let store = coordinator.get_store()?;
     let files = store.list(&point.get_file_directory()).await?;
     let mut unused_names = BTreeSet::from_iter(files.into_iter().map(|object| object.name));
+    unused_names.retain(|name| PointId::find_in_file_name(name).is_some());
     for id in list_points(store).await?.into_iter().filter(|id| id.number >= point.number) {
         Manifest::read(id, store).await?.iter_files().for_each(|file| _ = unused_names.remove(&file.name));
     }
     store.delete(&Vec::from_iter(unused_names)).await?;
-    store.remove_partial_files(is_backup_file).await
+    remove_partial_files(point, store).await
 }

@@ -15,7 +15,7 @@ use crate::error::{Error, Result};
 use crate::store::{ObjectInfo, Store};
 
 pub(super) const FILE_DIRECTORY: &str = "files";
-const POINT_DIRECTORY: &str = "points";
+pub(super) const POINT_DIRECTORY: &str = "points";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct PointId {
@@ -32,15 +32,19 @@ impl fmt::Display for PointId {
 }
 
 impl PointId {
-    fn parse(text: &str) -> Option<Self> {
+    pub(super) fn parse(text: &str) -> Option<Self> {
         let (number, nonce) = text.split_once('-')?;
         let id = Self { number: number.parse().ok()?, nonce: u32::from_str_radix(nonce, 16).ok()? };
         (id.to_string() == text).then_some(id)
     }
 
-    /// Returns the restore point that has written the file `name`.
+    /// Returns the restore point that has written the file `name`, or `None` if no backup writes that name.
     pub(super) fn find_in_file_name(name: &str) -> Option<Self> {
-        Self::parse(name.strip_prefix(FILE_DIRECTORY)?.strip_prefix('/')?.split_once('/')?.0)
+        let (id, path) = name.strip_prefix(FILE_DIRECTORY)?.strip_prefix('/')?.split_once('/')?;
+        let (attempt, content_name) = path.split_once('/').unwrap_or(("0", path));
+        let (hash, extension) = content_name.split_once('.')?;
+        let is_hash = hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
+        Self::parse(id).filter(|_| attempt.parse::<u32>().is_ok() && is_hash && matches!(extension, "records" | "jobs"))
     }
 
     pub(super) fn get_manifest_name(self) -> String {
@@ -118,6 +122,15 @@ impl StoredFile {
         self.read_verified(store, |content| Some((name_job_file(&content), content))).await
     }
 
+    /// Fails if the file is missing or damaged.
+    pub(super) async fn verify_content(&self, store: &Store) -> Result<()> {
+        if self.name.ends_with(".jobs") {
+            self.read_job_file(store).await.map(drop)
+        } else {
+            self.read_record_file(store).await.map(drop)
+        }
+    }
+
     pub(super) async fn read_record_file(&self, store: &Store) -> Result<Arc<SortedFile>> {
         let decode = |content| SortedFile::open_copy(content).ok().map(|file| (file.get_reference().get_name(), file));
         self.read_verified(store, decode).await
@@ -157,8 +170,19 @@ impl ShardFiles {
 
 impl Manifest {
     pub(super) async fn read(id: PointId, store: &Store) -> Result<Self> {
-        let name = id.get_manifest_name();
-        Ok(decode_manifest(&store.read(&name).await?, &store.describe_object(&name))?)
+        Self::read_named(&id.get_manifest_name(), store).await
+    }
+
+    async fn read_named(name: &str, store: &Store) -> Result<Self> {
+        Ok(decode_manifest(&store.read(name).await?, &store.describe_object(name))?)
+    }
+
+    /// For a manifest or a pin that another operation may delete meanwhile.
+    pub(super) async fn read_if_present(name: &str, store: &Store) -> Result<Option<Self>> {
+        match Self::read_named(name, store).await {
+            Err(_) if store.find(name).await?.is_none() => Ok(None),
+            manifest => manifest.map(Some),
+        }
     }
 
     pub(super) fn iter_files(&self) -> impl Iterator<Item = &StoredFile> {
@@ -198,9 +222,10 @@ pub(super) fn create_no_point_error(store: &Store) -> Error {
     ))
 }
 
-/// `name` has no directory.
-pub(super) fn is_backup_file(name: &str) -> bool {
-    name.split_once('.').is_some_and(|(stem, _)| {
-        PointId::parse(stem).is_some() || (stem.len() == 32 && stem.bytes().all(|byte| byte.is_ascii_hexdigit()))
-    })
+/// Deletes what the interrupted writes of backups have left, and visits no other directory of the URL.
+pub(super) async fn remove_partial_files(point: PointId, store: &Store) -> Result<()> {
+    let is_backup_file = |name: &str| PointId::find_in_file_name(&format!("{FILE_DIRECTORY}/{name}")).is_some();
+    store.open_directory(FILE_DIRECTORY)?.remove_partial_files(is_backup_file).await?;
+    let is_own_manifest = move |name: &str| format!("{POINT_DIRECTORY}/{name}") == point.get_manifest_name();
+    store.open_directory(POINT_DIRECTORY)?.remove_partial_files(is_own_manifest).await
 }

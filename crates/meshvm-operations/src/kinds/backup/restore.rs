@@ -16,12 +16,15 @@ use meshvm_protocol::{
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::pins::{pin_point, unpin_point};
 use super::point::{Manifest, PointId, Runs, ShardFiles, StoredFile, create_no_point_error, list_points};
 use super::record_merge::{copy_records, list_overlapping_shards};
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
 use crate::store::Store;
 use crate::task::{Task, TaskContext};
+
+const POINT_STEP: &str = "point";
 
 type ClientResult<T> = Result<T, ClientError>;
 
@@ -164,9 +167,9 @@ async fn select_point(expected_id: Option<String>, store: &Store) -> Result<Poin
 pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<RestoreSummary> {
     let (store, client) = (coordinator.get_store()?, &coordinator.client);
     let RestorePlan { restore_point, may_overwrite } = coordinator.parse_plan()?;
-    let point = coordinator.run_step("point", select_point(restore_point, store)).await?;
-    let manifest = Manifest::read(point, store).await?;
-    verify_files(coordinator, &manifest, |_| true).await?;
+    let point = coordinator.run_step(POINT_STEP, select_point(restore_point, store)).await?;
+    let manifest = pin_point(coordinator, point).await?;
+    verify_files(coordinator, &manifest).await?;
 
     let shard_files = manifest.shards.iter().flat_map(|shard| &shard.job_files);
     let job_files = Vec::from_iter(manifest.catalog_files.iter().chain(shard_files).cloned());
@@ -181,21 +184,22 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<RestoreSumma
     let (run, notice) = coordinator.run_step("run", choose_run).await?;
     coordinator.commit().await?;
     let counts = client.run_restore(&reader, manifest.header.counts, run).await.map_err(unwrap_error)?;
+    unpin_point(coordinator, point).await?;
     Ok(RestoreSummary { restore_point: point.to_string(), counts, notice })
 }
 
-/// Reads the files of `manifest` that `is_selected`, and fails if one is missing or damaged.
-pub(super) async fn verify_files(
-    coordinator: &Coordinator,
-    manifest: &Manifest,
-    is_selected: impl Fn(&StoredFile) -> bool,
-) -> Result<()> {
-    let select_files = |files: &[StoredFile]| Vec::from_iter(files.iter().filter(|file| is_selected(file)).cloned());
-    let shard_files = manifest.shards.iter().map(|shard| VerifyFiles {
-        job_files: select_files(&shard.job_files),
-        record_files: select_files(&shard.runs.concat()),
-    });
-    let catalog_files = VerifyFiles { job_files: select_files(&manifest.catalog_files), record_files: Vec::new() };
+pub(crate) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
+    let Some(point) = coordinator.read_step(POINT_STEP).await? else { return Ok(()) };
+    unpin_point(coordinator, point).await
+}
+
+/// Reads all files of `manifest`, and fails if one is missing or damaged.
+pub(super) async fn verify_files(coordinator: &Coordinator, manifest: &Manifest) -> Result<()> {
+    let shard_files = manifest
+        .shards
+        .iter()
+        .map(|shard| VerifyFiles { job_files: shard.job_files.clone(), record_files: shard.runs.concat() });
+    let catalog_files = VerifyFiles { job_files: manifest.catalog_files.clone(), record_files: Vec::new() };
     coordinator.run_tasks("verification", shard_files.chain([catalog_files]).collect()).await.map(drop)
 }
 
@@ -211,12 +215,8 @@ impl Task for VerifyFiles {
     type Output = ();
 
     async fn run(self, context: &TaskContext) -> Result<()> {
-        for file in &self.job_files {
-            file.read_job_file(context.get_store()?).await?;
-            context.add_progress(0, file.byte_count);
-        }
-        for file in &self.record_files {
-            file.read_record_file(context.get_store()?).await?;
+        for file in self.job_files.iter().chain(&self.record_files) {
+            file.verify_content(context.get_store()?).await?;
             context.add_progress(0, file.byte_count);
         }
         Ok(())

@@ -37,11 +37,15 @@ impl Uploader {
         read_content: impl Future<Output = Result<Vec<u8>>>,
         context: &OperationContext,
     ) -> Result<StoredFile> {
-        let earlier_file = self.earlier_files.get(&content_name);
+        let (earlier_file, store) = (self.earlier_files.get(&content_name), context.get_store()?);
         if let Some(file) = earlier_file.filter(|file| file.version.is_some()) {
-            return Ok(file.clone());
+            // The version does not show damage that the storage has not recorded as a change.
+            match file.verify_content(store).await {
+                Ok(()) => return Ok(file.clone()),
+                Err(error) => tracing::warn!(operation = context.operation.id, "uploading a file again: {error}"),
+            }
         }
-        let (content, store) = (read_content.await?, context.get_store()?);
+        let content = read_content.await?;
         let byte_count = content.len() as u64;
         let name = match earlier_file {
             // This repairs the earlier restore points too.
