@@ -393,6 +393,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1541: An undo gives a feed changes for records that keep their values](bugs/B1541-undo-feeds-unchanged-records.md)
 - [B1542: A call ignores a changed parameters file](bugs/B1542-call-ignores-a-changed-parameters-file.md)
 - [B1543: `meshvm chaos` waits for pins that cannot exist](bugs/B1543-chaos-waits-for-pins-that-cannot-exist.md)
+- [B1544: The activation of a version moves the replicas of a new cluster](bugs/B1544-activation-moves-replicas.md)
 - [B155: A recovery after a total loss reuses an incarnation](bugs/B155-reused-incarnation.md)
 - [B156: `restore` accepts a damaged `backup.json`](bugs/B156-damaged-backup-manifest.md)
 - [B1560: The audit misses a lost transfer that a later one has overtaken](bugs/B1560-audit-misses-an-overtaken-transfer.md)

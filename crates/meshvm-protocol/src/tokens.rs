@@ -36,6 +36,7 @@ pub struct TokenTable {
     pub valid: Vec<NamedToken>,
     /// The latest ones, oldest first, so that a delayed request cannot create one again.
     pub revoked: Vec<NamedToken>,
+    /// The versions of the map that have changed only this table or the cluster version, and so need no new placement.
     pub change_count: u64,
     /// The version of the cluster map that had the last change.
     pub map_version: u64,

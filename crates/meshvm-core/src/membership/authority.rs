@@ -234,6 +234,7 @@ impl Authority {
                 return Response::Error(error);
             }
             map.activated_version = version;
+            map.tokens.change_count += 1;
             self.propose_successor(map, replica, context);
         }
         create_busy_response(context)

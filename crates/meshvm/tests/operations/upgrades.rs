@@ -44,3 +44,12 @@ fn directory_of_a_later_version_is_refused_and_kept() {
     assert_eq!(meshvm_storage::read_format_version(&node.data_directory).unwrap(), Some(VERSION + 1));
     assert!(!meshvm_storage::has_quarantined_data(&node.data_directory).unwrap());
 }
+
+/// The planner would balance this placement, in which the nodes have one to three replicas.
+#[test]
+fn activation_in_a_new_cluster_moves_no_replica() {
+    let test = &TestCluster::start(ClusterOptions { shard_count: Some(3), ..ClusterOptions::new(6) });
+    test.run_client(&["cluster", "wait"]).assert_success();
+    let map = test.cluster.monitor().get_cluster_map().unwrap();
+    assert_eq!((map.get_cluster_version(), map.version), (VERSION, 1));
+}
