@@ -34,4 +34,5 @@ Real processes of a development build, on tmpfs of 256 or 320 MiB, on a loaded m
 ## What failed
 
 - With a trace, the result of a cancelled program was larger than its launch, so a simulated deletion stalled after 5,409 of 12,000 programs.
+- A node whose checkpoint was blocked reported no free space, so each range had one program, and a deletion had not ended after 200 s. A step now has at least 128 KiB.
 - Followers dropped entries while they wrote their own checkpoints, and the leader's short log ended before they had caught up. A deletion now waits for them.

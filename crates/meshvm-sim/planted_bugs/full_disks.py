@@ -11,6 +11,7 @@ HALF_RESERVE_TEST = "new_jobs_and_undos_are_refused_below_half_the_reserve"
 TWICE_TEST = "merge_into_the_base_stores_few_new_records_twice"
 MODEL_TEST = "reads_and_pinned_sets_match_the_model"
 SPACE = "context/disk_space.rs"
+UNMEASURED_CHECKPOINT = Edit("node/checkpoint_plan.rs", "if overhead_bytes +", "if true || overhead_bytes +")
 
 
 def plant_for_test(test_name: str, path: str, old: str, new: str = "") -> Bug:
@@ -72,11 +73,16 @@ BUGS = {
         "match context.admit_entries(byte_count as u64, || true) {",
         "match EntryAdmission::Admitted {",
     ),
-    "checkpoint-ignores-copied-pages": plant_for_test(
-        "job_and_feed_with_scattered_history_are_deleted_on_full_disks",
-        "store/checkpoint_size.rs",
-        "self.measure_entry(page_bytes) + PAGE_COUNT_PER_WRITE * page_bytes",
-        "self.measure_entry(page_bytes)",
+    "checkpoint-is-not-measured": Bug((UNMEASURED_CHECKPOINT,), test_name="nearly_full_node_starts_serves_and_deletes"),
+    "deletion-is-not-divided": Bug(
+        (
+            UNMEASURED_CHECKPOINT,
+            Edit(SPACE, "limits.fold(bytes_max as u64, u64::min)", "limits.fold(bytes_max as u64, u64::max)"),
+        ),
+        test_name="job_and_feed_with_scattered_history_are_deleted_on_full_disks",
+    ),
+    "entry-awaits-a-checkpoint-that-is-not-due": plant_for_test(
+        "large_entry_waits_only_for_a_checkpoint_that_is_due", SPACE, "&& (frozen_bytes > 0 ||", "&& (true ||"
     ),
     "partial-checkpoint-stores-keys-that-a-replay-reads": plant_for_test(
         "restart_after_a_partial_checkpoint_loses_and_revives_no_key",

@@ -132,7 +132,9 @@ impl Context {
         };
         let frozen_bytes = self.space.frozen_bytes + self.space.written_bytes;
         let has_room = space.has_room(SpaceUse::Deletion, byte_count + frozen_bytes + self.memory.unlogged_bytes);
-        let is_checkpoint_due = !self.space.is_checkpoint_blocked && self.measure_pending_bytes(space) > 0;
+        let is_checkpoint_due = !self.space.is_checkpoint_blocked
+            && self.measure_pending_bytes(space) > 0
+            && (frozen_bytes > 0 || self.measure_unstored_bytes() > self.get_checkpoint_space_limit());
         if is_checkpoint_due || (!has_room && frozen_bytes > 0) {
             EntryAdmission::AwaitsCheckpoint
         } else if has_room && is_essential() {

@@ -322,3 +322,32 @@ fn step_of_a_purge_reads_a_bounded_part_of_the_results() {
     cluster.delete_job(1);
     cluster.assert_no_temporary_keys();
 }
+
+/// Each result and its retained input take more space than the launch.
+#[test]
+#[should_panic(expected = "CancelJob { job: JobNumber(1) } has left")]
+fn cancellation_of_any_number_of_queued_programs_fits_a_paused_disk() {
+    let mut cluster = initialize_cluster();
+    cluster.queue_programs(2500, "");
+    cluster.fill_disks(DISK_RESERVE_BYTES / 4);
+    cluster.end_programs(JobRequest::CancelJob { job: JobNumber(1) });
+}
+
+/// Twice the entry exceeds the free space, and the earlier import is too small for a checkpoint.
+#[test]
+fn large_entry_waits_only_for_a_checkpoint_that_is_due() {
+    let mut cluster = initialize_cluster();
+    cluster.fill_disks(3 * DISK_RESERVE_BYTES);
+    cluster.import_values(5);
+    cluster.launch_job(
+        1,
+        1,
+        DRAW_NUMBERS,
+        "hop(data)\nfor key in range(6):\n    put(str(key), draw_numbers(key, 10_000))",
+    );
+    for _ in 0..50 {
+        cluster.run_tasks();
+        cluster.run_with_checkpoints(Duration::from_millis(100));
+    }
+    assert_eq!(cluster.sum_counter("stops_committed"), 1);
+}

@@ -60,7 +60,7 @@ impl Cluster {
     }
 
     /// Imports up to `count_max` values of `VALUE_BYTES` into `SHARD`. Returns their number, and the refusal.
-    fn import_values(&mut self, count_max: u64) -> (u64, Option<RequestError>) {
+    pub(super) fn import_values(&mut self, count_max: u64) -> (u64, Option<RequestError>) {
         let (import_id, partition, mut batch_index) = (self.open_import(), self.find_partition(SHARD), 0);
         let deadline = self.now + Duration::from_secs(60);
         while batch_index < count_max {
