@@ -84,7 +84,7 @@ pub use jobs::result_groups::{ResultExample, ResultGroup, ResultGroups};
 pub use jobs::results::{CombineError, FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use jobs::retention::{Retention, enforce_retention};
 pub use jobs::run::list_launcher::{LAUNCH_CHUNK_LENGTH, LaunchSettings, ListLauncher, NewCounts};
-pub use jobs::run::node_launch::{InputCheckReport, InputCheckSummary, LAUNCH_STEP, LaunchPlan, LaunchSummary};
+pub use jobs::run::node_launch::{LAUNCH_STEP, LaunchInputs, LaunchPlan, LaunchSummary};
 pub use jobs::run::{JobRun, RunEnding, RunProgress, RunSummary};
 pub use jobs::run_options::{JobRetry, RetryOptions, RunOptions, RunPlan};
 pub use jobs::schedule::ATTEMPT_TIMEOUT;
@@ -92,6 +92,7 @@ pub use jobs::submission::ShardListWriter;
 pub use jobs::trace::{Position, ProgramTrace, TracedStop};
 pub use jobs::trace_tree::{TracedChild, TracedFork};
 pub use jobs::undo::{JobUndo, UndoSummary};
+pub use jobs::url_inputs::{InputCheckPlan, InputCheckReport, InputCheckSummary, InputHash};
 pub use meshvm_formats::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, FormatError, ImportArguments,
     OutputEncoder, OutputFile, OutputFormat, PartFormat, QuoteStyle, RecordBatches, Source, SourceList, TableBuilder,

@@ -40,6 +40,18 @@ BUGS = {
         "numbers.contains(&job.number.0) && false)",
         "lost_retry_whose_origin_an_interrupted_deletion_has_purged_does_not_run_again",
     ),
+    "origin-without-a-write-never-counts": plant_in_client(
+        "jobs/lost_retries.rs",
+        "writing_origins.union(&all.origins)",
+        "writing_origins.iter()",
+        "lost_retry_whose_writes_an_import_brings_back_does_not_run_again",
+    ),
+    "restarted-shards-show-that-no-retry-is-lost": plant_in_client(
+        "jobs/lost_retries.rs",
+        "lost.may_hide_writes = !all",
+        "lost.may_hide_writes = false && !all",
+        "retry_is_refused_if_every_shard_may_have_lost_an_earlier_one",
+    ),
     "separate-retry-without-writes-loses-its-origin": Bug(
         (Edit("leader/jobs/retry_origins.rs", "if origin.is_separate ||", "if"),),
         mode_arguments=("--beyond-promise",),

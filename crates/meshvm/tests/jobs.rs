@@ -12,6 +12,8 @@ mod lifecycle;
 mod listing;
 #[path = "jobs/pipelines.rs"]
 mod pipelines;
+#[path = "jobs/refused_runs.rs"]
+mod refused_runs;
 #[path = "jobs/repeats.rs"]
 mod repeats;
 #[path = "jobs/retries.rs"]

@@ -14,21 +14,10 @@ use tokio::sync::mpsc;
 
 use crate::jobs::combiner::Combiner;
 use crate::jobs::job_control::JobSnapshot;
-use crate::jobs::lost_retries::LostRetries;
+use crate::jobs::job_results::LaunchedJob;
 use crate::jobs::rollback_check::create_rollback_error;
 use crate::records::EXPORT_CONCURRENCY;
-use crate::{Client, ClientError, CombineError, FinishedProgram, Result, ResultBatch, TaskStream};
-
-/// What `open_results` has found out about a job.
-pub(crate) struct CombinedRead {
-    /// The retries, newest first, and then the job.
-    pub(crate) jobs: Vec<(JobRecord, JobSnapshot)>,
-    pub(crate) lost_retries: LostRetries,
-    /// Whether all programs are launched, and no recovery has abandoned one.
-    pub(crate) is_complete: bool,
-    /// Receives the number of finished programs of the first of `jobs`.
-    pub(crate) finished_count: Arc<AtomicU64>,
-}
+use crate::{Client, ClientError, CombineError, FinishedProgram, MissingResults, Result, ResultBatch, TaskStream};
 
 fn count_completed(progress: &JobProgress) -> u64 {
     progress.finished_counts.get(&Status::Completed).copied().unwrap_or(0)
@@ -64,19 +53,58 @@ fn describe_value(value: &CombinedValue, has_line: bool) -> Result<ResultBatch> 
 impl Client {
     /// Yields the results of the unsuccessful programs or, if there are none, the combined value. If `combine` has failed,
     /// it yields all values that the homes have, and then the error.
-    pub(crate) fn stream_combined_results(&self, read: CombinedRead) -> TaskStream<ResultBatch> {
+    ///
+    /// `finished_count` receives the number of finished programs of the job, or of its latest retry.
+    pub(crate) fn stream_combined_results(
+        &self,
+        launched: LaunchedJob,
+        finished_count: Arc<AtomicU64>,
+    ) -> TaskStream<ResultBatch> {
         let (client, (sender, mut batches)) = (self.clone(), self.create_page_stream());
-        batches.spawn(async move { client.send_combined_results(read, sender).await });
+        batches.spawn(async move { client.send_combined_results(launched, &finished_count, sender).await });
         batches
     }
 
-    async fn send_combined_results(&self, read: CombinedRead, output: mpsc::Sender<ResultBatch>) -> Result<()> {
-        let CombinedRead { mut jobs, lost_retries, is_complete, finished_count } = read;
-        let job_id = jobs[jobs.len() - 1].0.name.clone();
-        let (mut values, mut completed_count) = (Vec::new(), 0);
-        for (index, (job, snapshot)) in jobs.iter_mut().enumerate().rev() {
-            let finished_count = if index == 0 { finished_count.clone() } else { Arc::default() };
-            let job_values = self.wait_for_values(job.number, &mut snapshot.shards, &finished_count).await?;
+    /// Returns the values of the job and then of each retry, and updates `launched` to the runs that they cover. A home folds the programs of all
+    /// runs into one value, so a run that joins the job meanwhile is awaited too.
+    async fn wait_for_whole_runs(
+        &self,
+        job_id: &str,
+        launched: &mut LaunchedJob,
+        finished_count: &AtomicU64,
+    ) -> Result<Vec<Vec<CombinedValue>>> {
+        loop {
+            let (mut values, ignored_count) = (Vec::new(), AtomicU64::default());
+            for (index, (job, snapshot)) in launched.records.iter_mut().enumerate().rev() {
+                let finished_count = if index == 0 { finished_count } else { &ignored_count };
+                values.push(self.wait_for_values(job.number, &mut snapshot.shards, finished_count).await?);
+            }
+            // An incomplete job gets no value. The repeat of its interrupted run does not change its version.
+            if launched.missing != MissingResults::default()
+                || !self.has_later_version(job_id, launched.version).await?
+            {
+                return Ok(values);
+            }
+            *launched = Box::pin(self.read_launched_job(job_id)).await?;
+            // The caller has already reported the launch as complete.
+            if let Some(cause) = launched.missing.describe_cause(job_id) {
+                return Err(ClientError::InvalidArgument(format!("a later run has joined the job, and {cause}")));
+            }
+            finished_count.store(0, Relaxed);
+        }
+    }
+
+    async fn send_combined_results(
+        &self,
+        mut launched: LaunchedJob,
+        finished_count: &AtomicU64,
+        output: mpsc::Sender<ResultBatch>,
+    ) -> Result<()> {
+        let job_id = launched.records[launched.records.len() - 1].0.name.clone();
+        let values_by_job = self.wait_for_whole_runs(&job_id, &mut launched, finished_count).await?;
+        let LaunchedJob { records: mut jobs, lost_retries, missing, .. } = launched;
+        let (is_complete, mut values, mut completed_count) = (missing == MissingResults::default(), Vec::new(), 0);
+        for ((job, snapshot), job_values) in jobs.iter_mut().rev().zip(values_by_job) {
             let job_completed_count: u64 = snapshot.shards.iter().map(|(_, progress)| count_completed(progress)).sum();
             // The results of a retry say which of the earlier ones they replace.
             if job.retried_job.is_none() && count_folded(&job_values) == job_completed_count {

@@ -19,7 +19,7 @@ use crate::jobs::hop_estimator::HopEstimator;
 use crate::jobs::input_file::{EstimatedProgram, INPUT_SHAPE, IdSet, InputFile};
 use crate::jobs::partitions::PartitionLister;
 use crate::task_stream::run_blocking;
-use crate::{Client, ClientError, Result, TaskStream};
+use crate::{Client, ClientError, InputHash, Result, TaskStream};
 
 const TYPE_CAUSE_COUNT_MAX: usize = 20;
 const SPOOLED_CHUNK_BYTES: usize = 16 << 10;
@@ -61,6 +61,8 @@ pub(crate) struct UrlInputs {
     pub url: StorageUrl,
     pub options: FileOptions,
     pub key: SubmissionKey,
+    /// `None` before cluster version 5.
+    pub input_hash: Option<InputHash>,
     pub program_count: u64,
     pub is_table: bool,
     pub has_decimal_ids: bool,

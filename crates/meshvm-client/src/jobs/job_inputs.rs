@@ -1,6 +1,7 @@
 //! Inputs that come from another job: those that its homes have retained, or its results.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::Write;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -14,7 +15,14 @@ use crate::jobs::catalog::refuse_deleted;
 use crate::json::{write_document, write_member};
 use crate::records::EXPORT_CONCURRENCY;
 use crate::task_stream::run_blocking;
-use crate::{Client, ClientError, FileFormat, FileOptions, Inputs, Result, Source};
+use crate::{Client, ClientError, FileFormat, FileOptions, Inputs, JobResults, Result, Source};
+
+/// The reads of a job's results that its later calls may invalidate.
+const RESULT_READ_COUNT_MAX: usize = 5;
+
+fn refuse_results<T>(job_id: &str, reason: &str) -> Result<T> {
+    Err(ClientError::InvalidArgument(format!("the results of job {job_id} cannot be inputs: {reason}")))
+}
 
 impl Client {
     pub(crate) async fn send_retained_inputs(
@@ -92,20 +100,49 @@ impl Client {
     }
 
     /// Waits for the results of `job_id`, and returns their ids and values. Fails unless all programs have completed.
+    /// A run that joins the job meanwhile is included as a whole.
     pub async fn read_result_inputs(&self, job_id: &str, allows_empty: bool) -> Result<Inputs> {
-        let name = format!("the results of job {job_id}");
-        let refuse = |reason: String| Err(ClientError::InvalidArgument(format!("{name} cannot be inputs: {reason}")));
-        let convert_error = |cause| ClientError::Read { file_name: "results into a temporary file".to_owned(), cause };
+        let refuse = |reason: &str| refuse_results(job_id, reason);
         if self.get_job(job_id).await?.combines {
-            return refuse("it has run with --combine, so it has not kept the values of its programs".to_owned());
+            return refuse("it has run with --combine, so it has not kept the values of its programs");
         }
+        let mut read_count = 0;
+        let (results, file) = loop {
+            let (results, file) = self.spool_results(job_id).await?;
+            if self.has_later_version(job_id, results.version).await? {
+                continue;
+            } else if results.counts.result_count <= results.program_count || !self.get_job(job_id).await?.accepts_calls
+            {
+                break (results, file);
+            }
+            read_count += 1;
+            if read_count == RESULT_READ_COUNT_MAX {
+                return refuse("it keeps receiving calls; repeat the command once they have ended");
+            }
+        };
+        let program_count = results.counts.result_count + results.unknown_count;
+        let unsuccessful_count = program_count - results.counts.status_counts.get(&Status::Completed).unwrap_or(&0);
+        if unsuccessful_count > 0 {
+            return refuse(&format!(
+                "{unsuccessful_count} of {program_count} programs did not complete; see `meshvm job retry`"
+            ));
+        } else if program_count == 0 && !allows_empty {
+            return refuse("it has no programs; pass --allow-empty if that is a success");
+        }
+        let options = FileOptions { format: Some(FileFormat::JsonLines), ..Default::default() };
+        Inputs::read(Source::from_file(&format!("the results of job {job_id}"), file)?, &options).await
+    }
+
+    /// Writes the id and the value of each result of `job_id` to a temporary file, as lines of inputs.
+    async fn spool_results(&self, job_id: &str) -> Result<(JobResults, File)> {
+        let convert_error = |cause| ClientError::Read { file_name: "results into a temporary file".to_owned(), cause };
         let mut results = self.open_results(job_id).await?;
         // The catalog checks this again when it records the run.
         let job = self.get_retried_job(self.get_job(job_id).await?).await?;
         if job.is_closed_by_undo() {
             return Err(RequestError::InputJobUndone(job.name).into());
         } else if let Some(interruption) = results.interruption {
-            return refuse(interruption.describe_cause(job_id));
+            return refuse_results(job_id, &interruption.describe_cause(job_id));
         }
         let mut file = tempfile::tempfile().map_err(convert_error)?;
         while let Some(batch) = results.next_batch().await? {
@@ -118,16 +155,6 @@ impl Client {
             }
             file = run_blocking(move || file.write_all(&lines).map(|()| file).map_err(convert_error)).await?;
         }
-        let program_count = results.counts.result_count + results.unknown_count;
-        let unsuccessful_count = program_count - results.counts.status_counts.get(&Status::Completed).unwrap_or(&0);
-        if unsuccessful_count > 0 {
-            return refuse(format!(
-                "{unsuccessful_count} of {program_count} programs did not complete; see `meshvm job retry`"
-            ));
-        } else if program_count == 0 && !allows_empty {
-            return refuse("it has no programs; pass --allow-empty if that is a success".to_owned());
-        }
-        let options = FileOptions { format: Some(FileFormat::JsonLines), ..Default::default() };
-        Inputs::read(Source::from_file(&name, file)?, &options).await
+        Ok((results, file))
     }
 }

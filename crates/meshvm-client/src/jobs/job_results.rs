@@ -4,12 +4,11 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use meshvm_protocol::{BATCH_BYTES, JobNumber, JobPhase, JobProgress, JobRecord, ShardId};
+use meshvm_protocol::{BATCH_BYTES, JobNumber, JobPhase, JobProgress, JobRecord, JobVersion, ShardId};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
 use crate::jobs::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
-use crate::jobs::combined_results::CombinedRead;
 use crate::jobs::job_control::JobSnapshot;
 use crate::jobs::lost_retries::{LostRetries, is_failure};
 use crate::jobs::result_cursor::ResultCursor;
@@ -32,7 +31,19 @@ pub struct JobResults {
     pub unknown_count: u64,
     /// Describes the batches returned so far.
     pub counts: ResultCounts,
+    /// That of the job before its launches were counted.
+    pub(crate) version: JobVersion,
     batches: TaskStream<ResultBatch>,
+}
+
+/// What the catalog and the homes have of a job for which no client is launching.
+pub(crate) struct LaunchedJob {
+    /// The retries, newest first, and then the job.
+    pub(crate) records: Vec<(JobRecord, JobSnapshot)>,
+    pub(crate) lost_retries: LostRetries,
+    pub(crate) missing: MissingResults,
+    pub(crate) version: JobVersion,
+    program_count: u64,
 }
 
 impl JobResults {
@@ -104,6 +115,27 @@ impl Client {
         job_id: &str,
         finished_count: Arc<AtomicU64>,
     ) -> Result<JobResults> {
+        let mut launched = self.read_launched_job(job_id).await?;
+        let LaunchedJob { lost_retries, missing, version, program_count, .. } = launched;
+        let batches = match &mut launched.records[..] {
+            [.., (job, _)] if job.combines => self.stream_combined_results(launched, finished_count),
+            [(job, snapshot)] if !lost_retries.has_replaced_results() => {
+                self.stream_results(job.number, std::mem::take(&mut snapshot.shards))
+            }
+            _ => self.stream_latest_results(launched.records, lost_retries, false),
+        };
+        let (interruption, unknown_count) = (missing.interruption, missing.abandoned_count);
+        Ok(JobResults { interruption, program_count, unknown_count, counts: ResultCounts::default(), version, batches })
+    }
+
+    /// Whether a run, a retry or the first call has joined `job_id` since it had `version`. Each of them changes the catalog
+    /// before its first launch, so otherwise all that the homes have returned so far belongs to that version.
+    pub(crate) async fn has_later_version(&self, job_id: &str, version: JobVersion) -> Result<bool> {
+        Ok(self.get_numbered_job(job_id, version.0).await?.get_version() != version)
+    }
+
+    /// Waits until no client is launching programs of `job_id`.
+    pub(crate) async fn read_launched_job(&self, job_id: &str) -> Result<LaunchedJob> {
         let job = self.wait_until_launched(job_id).await?;
         let (mut retries, mut interruption, mut unknown_count) = (Vec::new(), None, 0);
         for link in job.retries.iter().rev() {
@@ -123,17 +155,18 @@ impl Client {
         unknown_count = self.count_abandoned_ids(&job, &retry_records, unknown_count + snapshot.unknown_count).await?;
         let program_count =
             (count_final_results(&snapshot.shards) + snapshot.unknown_count).saturating_sub(unknown_count);
-        let batches = if job.combines {
-            let is_complete = interruption.is_none() && unknown_count == 0;
-            let jobs = retries.into_iter().chain([(job, snapshot)]).collect();
-            self.stream_combined_results(CombinedRead { jobs, lost_retries, is_complete, finished_count })
-        } else if retries.is_empty() && !lost_retries.has_replaced_results() {
-            self.stream_results(job.number, snapshot.shards)
-        } else {
-            self.stream_latest_results(retries.into_iter().chain([(job, snapshot)]).collect(), lost_retries, false)
-        };
-        let counts = ResultCounts::default();
-        Ok(JobResults { interruption, program_count, unknown_count, counts, batches })
+        // The launches of a run that the catalog has lost can equal in number those that a home has lost.
+        if (interruption, unknown_count) == (None, 0)
+            && snapshot.unknown_count == 0
+            && self.may_lack_catalog_entries(&job).await?
+            && self.has_lost_launches(&job).await?
+        {
+            self.refuse_new_deletion(&job).await?;
+            interruption = Some(LaunchInterruption::Abandoned);
+        }
+        let missing = MissingResults { interruption, abandoned_count: unknown_count, may_lack_calls: false };
+        let (version, records) = (job.get_version(), retries.into_iter().chain([(job, snapshot)]).collect());
+        Ok(LaunchedJob { records, lost_retries, missing, version, program_count })
     }
 
     /// `job` may be a retry. The caller has established that no client is launching it.

@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
-    CatalogRequest, CatalogResponse, JobNumber, JobRecord, JobRequest, JobResponse, Outcome, ProgramError, Response,
-    RetryOrigin, ShardId, ShardRequest, Status, Usage,
+    CLUSTER_VERSION_5, CatalogRequest, CatalogResponse, Incarnation, JobNumber, JobRecord, JobRequest, JobResponse,
+    Outcome, ProgramError, Response, RetryOrigin, ShardId, ShardRequest, Status, Usage,
 };
 use tokio::sync::OnceCell;
 
 use crate::{Client, ClientError, FinishedProgram, Result, ResultBatch};
 
-/// The retries of one job that the catalog does not link to it, except those that are not separate and have not written.
+/// The retries of one job that the catalog does not link to it, whether or not a shard has their writes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LostRetries {
     /// The latest one whose results had replaced those of the job, or an upper bound of its number.
@@ -29,9 +29,18 @@ pub(crate) struct RetryEvidence {
     /// The only job that it serves, if there is one.
     job: Option<JobNumber>,
     origins: OnceCell<BTreeSet<RetryOrigin>>,
-    /// Read after `origins`, because a shard records a purge before it deletes them.
+    all_origins: OnceCell<AllOrigins>,
+    /// Read after the origins, because a shard records a purge before it deletes them.
     incomplete_jobs: OnceCell<HashSet<Range<u64>>>,
     last_forgotten_job: OnceCell<Option<JobNumber>>,
+}
+
+/// Includes the origins of retries whose writes no shard has.
+#[derive(Default)]
+struct AllOrigins {
+    origins: BTreeSet<RetryOrigin>,
+    /// Of each data shard. See `JobResponse::AllRetryOrigins`.
+    intact_incarnations: BTreeSet<Incarnation>,
 }
 
 pub(crate) fn is_failure(status: &Status) -> bool {
@@ -117,9 +126,14 @@ impl Client {
             let last_replacing = last_job.filter(|&last_job| last_job > job.number);
             return Ok(LostRetries { last_replacing, has_evidence: last_replacing.is_some(), may_hide_writes: true });
         }
-        let origins = evidence.origins.get_or_try_init(|| self.list_retry_origins(evidence.job)).await?;
-        let origins =
-            Vec::from_iter(origins.iter().filter(|origin| [origin.retry, origin.retry_of].contains(&job.number)));
+        let writing_origins = evidence.origins.get_or_try_init(|| self.list_retry_origins(evidence.job)).await?;
+        let all = evidence.all_origins.get_or_try_init(|| self.list_all_retry_origins(evidence.job)).await?;
+        let is_intact = |incarnation: &Incarnation| incarnation.get_first_number() <= job.number.0;
+        // Every data shard commits each origin, so one intact shard has all of them.
+        lost.may_hide_writes = !all.intact_incarnations.iter().any(is_intact);
+        // A restarted shard may have lost all writes of a retry, and an import can bring those back without their history.
+        let origins = writing_origins.union(&all.origins);
+        let origins = Vec::from_iter(origins.filter(|origin| [origin.retry, origin.retry_of].contains(&job.number)));
         let list_jobs = async || self.list_other_jobs(job.number).await.map(|(_, incomplete_jobs)| incomplete_jobs);
         let incomplete_jobs = evidence.incomplete_jobs.get_or_try_init(list_jobs).await?;
         // A deletion that the catalog has lost may have purged the origin of any retry before the recovery.
@@ -141,7 +155,7 @@ impl Client {
             if origin.is_separate {
                 lost.has_evidence |= origin.retry_of == job.number;
             } else {
-                lost.has_evidence = true;
+                lost.has_evidence |= writing_origins.contains(origin);
                 lost.last_replacing = lost.last_replacing.max(Some(origin.retry));
             }
         }
@@ -172,6 +186,22 @@ impl Client {
             origins.extend(shard_origins);
         }
         Ok(origins)
+    }
+
+    /// Before cluster version 5, no shard counts as intact.
+    async fn list_all_retry_origins(&self, job: Option<JobNumber>) -> Result<AllOrigins> {
+        let (request, mut all) = (ShardRequest::Jobs(JobRequest::ListAllRetryOrigins { job }), AllOrigins::default());
+        if !self.is_version_active(CLUSTER_VERSION_5).await? {
+            return Ok(all);
+        }
+        for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
+            let Response::Jobs(JobResponse::AllRetryOrigins { origins, intact_incarnation }) = response else {
+                return Err(ClientError::unexpected_response("the origins of retries"));
+            };
+            all.origins.extend(origins);
+            all.intact_incarnations.insert(intact_incarnation);
+        }
+        Ok(all)
     }
 
     /// Returns the last job after `job` that may have writes on the data shards, and has no record in the catalog.

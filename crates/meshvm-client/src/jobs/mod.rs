@@ -44,3 +44,4 @@ pub(crate) mod submission;
 pub(crate) mod trace;
 pub(crate) mod trace_tree;
 pub(crate) mod undo;
+pub(crate) mod url_inputs;

@@ -304,6 +304,8 @@ impl State {
                 job.apply_event(event);
                 Response::Catalog(CatalogResponse::Job(job.clone().into()))
             }
+            // As if all launches came from concurrent runs, so that only `Launch` finds a conflict.
+            ShardRequest::Jobs(JobRequest::ReadLaunches { .. }) => Response::Jobs(JobResponse::Launches(Vec::new())),
             ShardRequest::Jobs(JobRequest::Launch { job, launches, run_id, .. }) => {
                 let mut new_count = run_id.and_then(|id| self.new_counts.get(&(id, shard)).copied()).unwrap_or(0);
                 for launch in launches {

@@ -29,6 +29,7 @@ pub(crate) const TASK_TYPES: &[TaskType] = &[
     TaskType::of::<launch::partitions::ListPartitions>(),
     TaskType::of::<launch::partitions::LaunchPartitions>(),
     TaskType::of::<launch::files::CheckRows>(),
+    TaskType::of::<launch::files::HashRows>(),
     TaskType::of::<launch::files::LaunchRows>(),
     TaskType::of::<datasets::DigestShard>(),
 ];

@@ -6,9 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessRole, CombinedValue, HistoryBlock, HistoryRequest, HistoryResponse, IdBlock, IdBlockAddress, JobDefinition,
-    JobNumber, JobProgress, JobSchedule, Launch, LaunchSelection, ProgramResult, Receipt, RetryOrigin, TraceRequest,
-    TraceResponse, UndoMode,
+    AccessRole, CombinedValue, HistoryBlock, HistoryRequest, HistoryResponse, IdBlock, IdBlockAddress, Incarnation,
+    JobDefinition, JobNumber, JobProgress, JobSchedule, Launch, LaunchSelection, ProgramResult, Receipt, RetryOrigin,
+    TraceRequest, TraceResponse, UndoMode,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +79,8 @@ pub enum JobRequest {
     ReadIdBlock(JobNumber, IdBlockAddress),
     /// Has no effect unless the version is higher than the shard's. Returns `JobProgress`.
     ScheduleJob { job: JobNumber, schedule: JobSchedule },
+    /// Since cluster version 5. Like `ListRetryOrigins`, but omits none and returns `AllRetryOrigins`.
+    ListAllRetryOrigins { job: Option<JobNumber> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -129,6 +131,11 @@ pub enum JobResponse {
     },
     /// `None` if the job is purged, or the shard has lost the block.
     IdBlock(Option<IdBlock>),
+    AllRetryOrigins {
+        origins: Vec<RetryOrigin>,
+        /// The shard has lost no origin and no write of a job of this incarnation or a later one.
+        intact_incarnation: Incarnation,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -183,6 +190,7 @@ impl JobRequest {
             | Self::GetJobProgress { .. }
             | Self::FindResultEnd { .. }
             | Self::ListRetryOrigins { .. }
+            | Self::ListAllRetryOrigins { .. }
             | Self::Trace(..) => AccessRole::Reader,
             Self::Launch { .. }
             | Self::Call(_)

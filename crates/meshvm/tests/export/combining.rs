@@ -1,7 +1,9 @@
 //! Jobs with `--combine` in a backup, and after a recovery.
 
 use meshvm_admin::wait_until;
-use meshvm_protocol::{BackupId, Incarnation, JobEntry, ProgramResult, ProgramState, RestoreRun, RestoreScope};
+use meshvm_protocol::{
+    BackupId, Incarnation, JobEntry, JobNumber, ProgramResult, ProgramState, RestoreRun, RestoreScope, ShardId,
+};
 use serde_json::{Value, json};
 
 use crate::Bank;
@@ -163,4 +165,34 @@ fn cluster_has_a_result_that_it_has_folded_after_the_cut_of_the_backup() {
         bank.runtime.block_on(bank.client.find_later_job(&backup)).unwrap()
     };
     assert_eq!((find_later_job(0), find_later_job(1)), (None, Some("sum".to_owned())));
+}
+
+#[test]
+fn job_whose_second_run_the_catalog_has_lost_has_no_combined_value() {
+    let bank = Bank::start_six_nodes();
+    bank.run_sum(0..PROGRAM_COUNT);
+    bank.lose_catalog_entries(|| _ = bank.run_sum(PROGRAM_COUNT..2 * PROGRAM_COUNT));
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    let output = bank.run_command("job results sum");
+    assert_eq!((output.code, &output.stdout[..]), (Some(1), ""));
+}
+
+/// The homes end with one program, as the catalog does, but it is that of the lost run.
+#[test]
+fn lost_run_does_not_pass_for_the_lost_programs_of_another() {
+    let bank = Bank::start_six_nodes();
+    let find_number = |home| {
+        let is_at_home =
+            |number: &u64| bank.client.map().locate_program(JobNumber(1), &number.to_string()) == ShardId(home);
+        (0..1000).find(is_at_home).map(|number| number..number + 1).unwrap()
+    };
+    bank.run_sum(find_number(3));
+    assert_eq!(bank.get_job_number("sum"), JobNumber(1));
+    bank.lose_catalog_entries(|| _ = bank.run_sum(find_number(2)));
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    bank.run_command("cluster wait --timeout=180").assert_success();
+    bank.lose_nodes(3);
+    let output = bank.run_command("job results sum");
+    assert_eq!((output.code, &output.stdout[..]), (Some(1), ""));
+    assert_eq!(bank.run_command("job status sum --json").parse_json()["launched_count"], 1);
 }

@@ -192,3 +192,27 @@ fn lost_retry_whose_origin_an_interrupted_deletion_has_purged_does_not_run_again
     assert_eq!(status["status_counts"], json!({"failed": retried_count}));
     bank.run_command("job delete pay").assert_success();
 }
+
+#[test]
+fn lost_retry_whose_writes_an_import_brings_back_does_not_run_again() {
+    let bank = Bank::start_with_payments(false);
+    bank.run_and_forget_command(bank.prepare_retry_on_one_shard());
+    bank.run_command("cluster wait --timeout=180").assert_success();
+    bank.test.sandbox.write_file("export.jsonl", bank.run_command("export").assert_success().stdout);
+    bank.lose_nodes(3);
+    bank.run_command("import export.jsonl").assert_success();
+    assert_eq!(bank.run_command("job status pay --json").parse_json()["status_counts"], json!({}));
+    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+}
+
+#[test]
+fn retry_is_refused_if_every_shard_may_have_lost_an_earlier_one() {
+    let bank = Bank::start_with_shards(1);
+    bank.write_program("fail.py", "def main(n): 1 / 0");
+    assert_eq!(bank.run_command("run fail.py --input 0 --job-id pay").code, Some(1));
+    // The second job logs the commit of the first on the only data shard.
+    assert_eq!(bank.run_command("run fail.py --input 0 --job-id later").code, Some(1));
+    bank.lose_catalog_entries(|| {});
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    bank.run_command("job retry pay").assert_error(LOST_CATALOG_ERROR);
+}

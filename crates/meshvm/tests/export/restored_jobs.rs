@@ -310,7 +310,9 @@ fn repeat_of_an_abandoned_separate_retry_returns_its_results() {
     let bank = Bank::start_with_shards(2);
     backup.restore_into(&bank).unwrap();
     bank.test.sandbox.write_file("pay.py", std::fs::read(source.test.sandbox.get_path("pay.py")).unwrap());
-    bank.run_command("job retry pay --parameters true").assert_error("another retry would run them twice");
+    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+    bank.run_command("job retry pay --parameters true --repeat-writes")
+        .assert_error("another retry would run them twice");
     assert_eq!(bank.run_command(SEPARATE_RETRY).assert_success().parse_json_lines().len(), 60);
 }
 
@@ -550,13 +552,16 @@ fn forgotten_job_or_retry_of_another_job_changes_nothing() {
     bank.run_command("job retry other --parameters true").assert_error(LOST_CATALOG_ERROR);
 }
 
+/// The recovery also restarts shard 1, which may have had the only writes of the retry.
 #[test]
-fn forgotten_retry_without_writes_changes_nothing() {
+fn forgotten_retry_without_known_writes_prevents_a_retry_but_no_undo() {
     let bank = Bank::start_with_payments(false);
     bank.lose_catalog_entries(|| assert_eq!(bank.run_command("job retry pay").code, Some(1)));
     bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
-    assert_payment_statuses(&bank, json!({"failed": 60}), "failed");
-    bank.run_command("job retry pay --parameters true").assert_success();
+    assert_payment_statuses(&bank, json!({"unknown": 60}), "unknown");
+    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+    bank.run_command("job retry pay --parameters true --repeat-writes").assert_success();
+    bank.run_command("job undo pay").assert_success();
 }
 
 #[test]

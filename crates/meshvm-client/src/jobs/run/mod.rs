@@ -6,13 +6,14 @@ mod heartbeats;
 mod launcher;
 pub(crate) mod list_launcher;
 pub(crate) mod node_launch;
+mod sweep_results;
 mod throttle;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use futures_util::FutureExt;
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::try_join;
 use meshvm_protocol::{
     JobDefinition, JobEvent, JobRecord, JobRequest, RequestError, RunPhase, ShardRequest, SubmissionKey,
 };
@@ -27,7 +28,8 @@ use crate::jobs::latency::{LatencySample, find_percentile_ms};
 use crate::jobs::retry::RetrySelection;
 use crate::jobs::run::launcher::{RunState, launch_inputs};
 use crate::jobs::run::list_launcher::LaunchSettings;
-use crate::jobs::run::node_launch::{IdSelection, NodeLaunch, forward_results};
+use crate::jobs::run::node_launch::NodeLaunch;
+use crate::jobs::run::sweep_results::SweepResults;
 use crate::jobs::run::throttle::Throttle;
 use crate::jobs::submission::RecordedSubmission;
 use crate::{
@@ -79,6 +81,7 @@ pub struct JobRun {
     pub is_resumed: bool,
     pub program_count: u64,
     is_detached: bool,
+    is_launched_by_nodes: bool,
     unknown_count: u64,
     may_lack_calls: bool,
     missing_results: Arc<OnceLock<MissingResults>>,
@@ -185,7 +188,8 @@ impl Client {
             !options.is_detached && Box::pin(self.find_lost_retries(&job)).await?.has_replaced_results();
         let (key, mut program_count, mut node_launch) =
             (submission.key, submission.ids.map_or(0, |ids| ids.program_count), None);
-        if inputs.is_listed_by_nodes() {
+        let is_launched_by_nodes = inputs.is_listed_by_nodes();
+        if is_launched_by_nodes {
             let (rate, is_detached) = (options.rate, options.is_detached);
             let settings = LaunchSettings { job_id: job.name.clone(), job: job.number, run_id, rate, is_detached };
             let listing = async {
@@ -237,23 +241,10 @@ impl Client {
         let launching = if let Some(launch) = node_launch {
             if let Some(output) = output {
                 let id_prefix = inputs.partition_prefix().unwrap_or_default().to_owned();
-                let (client, job_id, job, state) = (client.clone(), job_id.clone(), job.clone(), state.clone());
+                let results = SweepResults::new(state.clone(), job.clone(), key, id_prefix, program_count);
+                let (client, job_id, state) = (client.clone(), job_id.clone(), state.clone());
                 batches.spawn(async move {
-                    let reads = async {
-                        let selection = IdSelection::read(&client, &job, key, id_prefix).await?;
-                        let forward = |home| {
-                            forward_results(
-                                state.clone(),
-                                home,
-                                (&selection, program_count),
-                                job.is_abandoned(),
-                                output.clone(),
-                            )
-                        };
-                        try_join_all(client.map().data_shards().map(forward)).await
-                    };
-                    client.explain_closed_job(&job_id, reads.await).await?;
-                    drop(output);
+                    client.explain_closed_job(&job_id, results.send_results(output).await).await?;
                     state.rollback_checks.verify_receipts().await
                 });
             }
@@ -285,6 +276,7 @@ impl Client {
             is_resumed,
             program_count,
             is_detached: options.is_detached,
+            is_launched_by_nodes,
             unknown_count,
             may_lack_calls,
             missing_results,
@@ -347,9 +339,17 @@ impl JobRun {
         };
         let (job_id, acknowledged_count) = (&self.job.name, self.get_progress().acknowledged_count);
         let program_count = self.program_count;
-        Some(format!(
-            "job {job_id} stopped with {acknowledged_count} of {program_count} launches acknowledged ({advice})"
-        ))
+        if acknowledged_count == program_count {
+            return Some(format!("job {job_id} stopped with all {program_count} launches acknowledged ({advice})"));
+        }
+        // The count omits launches in flight and those of an earlier run. The nodes report theirs late, and may still launch.
+        let known = match self.is_launched_by_nodes {
+            true => format!("before its {program_count} launches were confirmed, but any of them may have run"),
+            false => {
+                format!("with {acknowledged_count} of {program_count} launches acknowledged, and more may have run")
+            }
+        };
+        Some(format!("job {job_id} stopped {known} ({advice})"))
     }
 
     /// Ends the run: `summarize`, `confirm_delivery`, then `release`. Call it once the results are stored.

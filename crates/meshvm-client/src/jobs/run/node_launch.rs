@@ -1,33 +1,27 @@
 //! The client's part of a run whose programs the nodes list and launch (docs/architecture/sweeps.md).
 
-use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures_util::future::try_join_all;
 use meshvm_formats::FileOptions;
 use meshvm_protocol::{
-    JobEvent, JobRecord, JobRequest, LaunchOperation, OperationKind, RequestError, ShardId, ShardRequest, StorageUrl,
-    Submission, SubmissionKey,
+    JobEvent, JobRecord, LaunchOperation, Operation, OperationKind, RequestError, ShardId, StorageUrl, Submission,
+    SubmissionKey,
 };
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::launcher::RunState;
 use super::list_launcher::LaunchSettings;
 use crate::environment::Random;
 use crate::jobs::catalog::{HEARTBEAT_INTERVAL, refuse_deleted, refuse_undone};
-use crate::jobs::inputs::{UrlInputs, hash_program_id};
 use crate::jobs::job_control::count_launches;
-use crate::jobs::result_cursor::ResultCursor;
 use crate::operations::compute_poll_interval;
-use crate::{Client, ClientError, Inputs, OperationPhase, OperationStatus, Result, ResultBatch};
+use crate::{Client, ClientError, InputHash, Inputs, OperationPhase, OperationStatus, Result};
 
 /// The step of `OperationKind::Launch` whose progress counts acknowledged launches.
 pub const LAUNCH_STEP: &str = "launch";
-const CONCURRENT_BLOCK_COUNT: usize = 16;
 
 /// The plan of `OperationKind::Launch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +32,40 @@ pub struct LaunchPlan {
     pub options: FileOptions,
 }
 
+/// Further members of the JSON object of a `LaunchPlan`, since cluster version 5.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LaunchInputs {
+    /// What the files must have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub input_hash: Option<InputHash>,
+}
+
+#[derive(Serialize)]
+struct ExtendedPlan<'a> {
+    #[serde(flatten)]
+    plan: &'a LaunchPlan,
+    #[serde(flatten)]
+    inputs: LaunchInputs,
+}
+
+pub(crate) fn read_input_hash(operation: &Operation) -> Option<InputHash> {
+    serde_json::from_str::<LaunchInputs>(&operation.definition.plan).ok()?.input_hash
+}
+
+/// Fails if `running` launches other inputs than those with `input_hash`. It has read its files, so it would not notice a
+/// change, and a second launcher would race it for each id.
+pub(crate) fn refuse_other_inputs(running: &Operation, input_hash: Option<InputHash>) -> Result<()> {
+    if read_input_hash(running).zip(input_hash).is_none_or(|(launched_hash, own_hash)| launched_hash == own_hash) {
+        return Ok(());
+    }
+    Err(RequestError::OperationConflict(format!(
+        "the nodes are launching this job with other inputs for the same ids. Pass the earlier inputs, or first run `meshvm \
+         operation cancel {}`; the programs that are already launched keep their inputs",
+        running.id
+    ))
+    .into())
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LaunchSummary {
     pub job_id: String,
@@ -46,51 +74,12 @@ pub struct LaunchSummary {
     pub new_count: u64,
 }
 
-/// The summary of `OperationKind::InputCheck`, whose plan is the `FileOptions`. A node of cluster version 4 reports only `summary`.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct InputCheckReport {
-    #[serde(flatten)]
-    pub summary: InputCheckSummary,
-    /// Whether the ids are converted from cells.
-    #[serde(default)]
-    pub is_table: bool,
-    #[serde(default)]
-    pub has_decimal_ids: bool,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct InputCheckSummary {
-    pub program_count: u64,
-    /// The `SubmissionKey`, in decimal digits.
-    pub id_hash: String,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub warnings: Vec<String>,
-}
-
-impl Client {
-    /// Lets the nodes check every row of the files at `url`.
-    pub async fn check_url_inputs(&self, url: StorageUrl, options: FileOptions) -> Result<Inputs> {
-        let start_time = Instant::now();
-        let started = self.start_operation(OperationKind::InputCheck, Some(url.clone()), &options, None).await?;
-        let InputCheckReport {
-            summary: InputCheckSummary { program_count, id_hash, warnings },
-            is_table,
-            has_decimal_ids,
-        } = self.follow_operation(started, false).await?.parse_summary()?;
-        warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
-        let key = id_hash.parse().map(SubmissionKey).map_err(|_| ClientError::unexpected_response("a hash of ids"))?;
-        Ok(Inputs::from_url(
-            UrlInputs { url, options, key, program_count, is_table, has_decimal_ids },
-            start_time.elapsed(),
-        ))
-    }
-}
-
 /// Starts and follows the operation of one submission.
 pub(crate) struct NodeLaunch {
     client: Client,
     plan: LaunchPlan,
     url: Option<StorageUrl>,
+    input_hash: Option<InputHash>,
     /// `None` if the homes have all launches.
     operation_id: Option<String>,
     /// Whether this run has started that operation.
@@ -106,9 +95,17 @@ impl NodeLaunch {
         inputs: &Inputs,
     ) -> Result<Self> {
         let (url, options) = inputs.get_url_inputs().map(|inputs| (inputs.url.clone(), inputs.options.clone())).unzip();
+        let input_hash = inputs.get_url_inputs().and_then(|inputs| inputs.input_hash);
         let plan = LaunchPlan { settings, key: submission.key, options: options.unwrap_or_default() };
-        let mut launch =
-            Self { client: client.clone(), plan, url, operation_id: None, is_owner: false, start_time: Instant::now() };
+        let mut launch = Self {
+            client: client.clone(),
+            plan,
+            url,
+            input_hash,
+            operation_id: None,
+            is_owner: false,
+            start_time: Instant::now(),
+        };
         // Only a launch shows whether files still have the same inputs, or which programs a shard has lost.
         let is_complete = submission.is_closed
             && launch.url.is_none()
@@ -120,17 +117,18 @@ impl NodeLaunch {
         Ok(launch)
     }
 
-    /// Follows the running operation of the submission if that has the same files and rate, and otherwise replaces it. Two
+    /// Follows the running operation of the submission if that has the same files, inputs and rate, and otherwise replaces it. Two
     /// operations may run at once, because the first complete list of ids counts, and a home ignores a repeated launch.
     async fn open_operation(&mut self, mut job: JobRecord) -> Result<()> {
-        let (Self { client, plan, url, .. }, key) = (&*self, self.plan.key);
+        let (Self { client, plan, url, .. }, key, input_hash) = (&*self, self.plan.key, self.input_hash);
         let operation_id = format!("launch-{:016x}", Random.random::<u64>());
-        let replaced = loop {
+        let mut replaced = loop {
             let running = client.find_running_launch(&job, key).await?;
+            running.iter().try_for_each(|operation| refuse_other_inputs(operation, input_hash))?;
             if let Some(operation) = &running
                 && let Ok(other) = serde_json::from_str::<LaunchPlan>(&operation.definition.plan)
-                && (&operation.definition.url, &other.options, other.settings.rate)
-                    == (url, &plan.options, plan.settings.rate)
+                && (&operation.definition.url, &other.options, read_input_hash(operation), other.settings.rate)
+                    == (url, &plan.options, input_hash, plan.settings.rate)
             {
                 self.operation_id = Some(operation.id.clone());
                 return Ok(());
@@ -142,20 +140,32 @@ impl NodeLaunch {
                 break running;
             }
         };
-        if let Some(operation) = replaced {
+        let cancel_replaced = async |replaced: Option<Operation>| {
+            let Some(operation) = replaced else { return Ok(()) };
             match client.cancel_operation(&operation.id, OperationKind::Launch).await {
                 // It has succeeded meanwhile.
-                Err(ClientError::Refused(RequestError::OperationConflict(_))) => {}
-                outcome => outcome?,
+                Err(ClientError::Refused(RequestError::OperationConflict(_))) => Ok(()),
+                outcome => outcome,
             }
-        }
+        };
+        let plan = ExtendedPlan { plan, inputs: LaunchInputs { input_hash } };
         loop {
-            match client.start_operation(OperationKind::Launch, url.clone(), plan, Some(operation_id.clone())).await {
+            match client.start_operation(OperationKind::Launch, url.clone(), &plan, Some(operation_id.clone())).await {
+                Ok(_) => break cancel_replaced(replaced).await?,
                 // Without a URL, only the limit on running operations refuses one.
                 Err(ClientError::Refused(RequestError::OperationConflict(_))) if url.is_none() => {
+                    cancel_replaced(replaced.take()).await?;
                     sleep(HEARTBEAT_INTERVAL).await
                 }
-                outcome => break outcome.map(drop)?,
+                Err(error) => {
+                    // A refused run leaves the job to the running operation.
+                    if let (ClientError::Refused(_), Some(running)) = (&error, replaced) {
+                        let operation = LaunchOperation { key, operation_id: running.id };
+                        let event = JobEvent::BeginLaunch { operation, previous_id: Some(operation_id) };
+                        client.update_job(&job.name, event).await?;
+                    }
+                    return Err(error);
+                }
             }
         }
         (self.operation_id, self.is_owner) = (Some(operation_id), true);
@@ -237,86 +247,12 @@ impl NodeLaunch {
     async fn follow_successor(&mut self, job: JobRecord) -> Result<()> {
         self.is_owner = false;
         match self.client.find_running_launch(&job, self.plan.key).await? {
-            Some(operation) if operation.definition.url == self.url => self.operation_id = Some(operation.id),
+            Some(operation) if operation.definition.url == self.url => {
+                refuse_other_inputs(&operation, self.input_hash)?;
+                self.operation_id = Some(operation.id)
+            }
             _ => self.open_operation(job).await?,
         }
         Ok(())
-    }
-}
-
-/// Tells the results of a run from those of the job's other runs.
-pub(crate) struct IdSelection {
-    id_prefix: String,
-    /// `None` if the job had no other run when this one began, or if a recovery has lost some of the ids.
-    id_hashes: Option<HashSet<u128>>,
-}
-
-impl IdSelection {
-    /// The submission `key` must have its ids.
-    pub(crate) async fn read(client: &Client, job: &JobRecord, key: SubmissionKey, id_prefix: String) -> Result<Self> {
-        let mut selection = Self { id_prefix, id_hashes: None };
-        if job.has_other_launches()
-            && let Some(submission) = client.find_submission(&job.name, key).await?
-        {
-            let mut id_hashes = HashSet::new();
-            for addresses in submission.list_blocks().chunks(CONCURRENT_BLOCK_COUNT) {
-                let reads = addresses.iter().map(|&address| client.read_id_block((&job.name, job.number), address));
-                for block in try_join_all(reads).await? {
-                    let Some(ids) = block else { return Ok(selection) };
-                    id_hashes.extend(ids.iter().map(|id| hash_program_id(id)));
-                }
-            }
-            selection.id_hashes = Some(id_hashes);
-        }
-        Ok(selection)
-    }
-
-    fn contains(&self, id: &str) -> bool {
-        id.starts_with(&self.id_prefix)
-            && self.id_hashes.as_ref().is_none_or(|hashes| hashes.contains(&hash_program_id(id)))
-    }
-}
-
-/// Sends the results of `home` that are in `selection`, up to the last launch of a run with `program_count` programs.
-pub(crate) async fn forward_results(
-    run: Arc<RunState>,
-    home: ShardId,
-    (selection, program_count): (&IdSelection, u64),
-    is_abandoned: bool,
-    output: mpsc::Sender<ResultBatch>,
-) -> Result<()> {
-    let (mut cursor, mut acknowledged_counts) =
-        (ResultCursor::new(&run.client, home, run.job), run.acknowledged_count.subscribe());
-    run.rollback_checks.add_check(home, &cursor.rollback_check);
-    let (mut end_index, mut is_end_confirmed) = (None, false);
-    loop {
-        match end_index {
-            Some(index) if cursor.next_index >= index && (is_end_confirmed || index == 0) => return Ok(()),
-            Some(index) if cursor.next_index >= index => {
-                (end_index, is_end_confirmed) = (Some(cursor.find_end_index(index).await?), true);
-                continue;
-            }
-            _ => cursor.rollback_check.launch_count = end_index.unwrap_or(0),
-        }
-        let reading = cursor.read_page(program_count.saturating_sub(run.received_count.load(Relaxed)));
-        let launching = async { acknowledged_counts.wait_for(|&count| count == program_count).await.is_ok() };
-        let page = tokio::select! {
-            biased;
-            _ = launching, if end_index.is_none() => {
-                let request = ShardRequest::Jobs(JobRequest::GetJobProgress { job: run.job });
-                end_index = Some(count_launches(&run.client.collect_progress(vec![home], request).await?));
-                continue;
-            }
-            // The home of an abandoned job refuses a read past its last result.
-            page = reading, if end_index.is_some() || !is_abandoned => page?,
-        };
-        cursor.advance_past(&page);
-        let page = page.into_iter().filter(|result| selection.contains(&result.program_id));
-        let mut results = VecDeque::from_iter(page.map(|result| (result, None)));
-        run.received_count.fetch_add(results.len() as u64, Relaxed);
-        while !results.is_empty() {
-            let Ok(slot) = output.reserve().await else { return Ok(()) };
-            slot.send(ResultBatch::unpack_from(&mut results)?);
-        }
     }
 }

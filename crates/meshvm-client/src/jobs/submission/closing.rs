@@ -68,11 +68,25 @@ impl Client {
         Ok(Some(unlaunched_ids.len() as u64))
     }
 
+    /// Whether a home lacks an id of a closed submission of `job`. It reads all ids.
+    pub(crate) async fn has_lost_launches(&self, job: &JobRecord) -> Result<bool> {
+        for submission in self.list_submissions(job, true).await? {
+            if !self.has_all_launches(job, &submission).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     async fn is_launched(&self, job: &JobRecord, submission: &Submission) -> Result<bool> {
         // A running operation closes its submission, so the client need not read the ids.
         if submission.ids.is_none() || self.is_launch_running(job, submission.key).await? {
             return Ok(false);
         }
+        self.has_all_launches(job, submission).await
+    }
+
+    async fn has_all_launches(&self, job: &JobRecord, submission: &Submission) -> Result<bool> {
         // The last block is the most likely to have a missing launch.
         for address in submission.list_blocks().into_iter().rev() {
             let Some(ids) = self.read_id_block((&job.name, job.number), address).await? else { return Ok(false) };

@@ -3,6 +3,7 @@
 
 mod closing;
 mod converted_ids;
+mod differing_inputs;
 mod id_lists;
 mod launch_queries;
 mod overlap;
@@ -10,8 +11,8 @@ mod overlap;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshvm_protocol::{
-    CatalogRequest, CatalogResponse, JobClaim, JobDefinition, JobRecord, ProgramIdentity, RequestError, Response,
-    RunPhase, ShardId, ShardRequest, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
+    CatalogRequest, CatalogResponse, JobClaim, JobDefinition, JobPhase, JobRecord, ProgramIdentity, RequestError,
+    Response, RunPhase, ShardId, ShardRequest, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 
 use self::id_lists::IdUploader;
@@ -71,10 +72,22 @@ impl Client {
             input_job: options.input_job.clone(),
         };
         let may_add_programs = options.may_add_programs;
-        if let Some(job_id) = options.job_id.as_ref().filter(|_| inputs.is_table())
+        if let Some(job_id) = options.job_id.as_ref().filter(|_| inputs.count_programs() != Some(0))
             && let Some(job) = self.find_job(job_id).await?
         {
-            Comparison { client: self, opening: &opening, inputs, may_add_programs }.check_converted_ids(&job).await?;
+            let comparison = Comparison { client: self, opening: &opening, inputs, may_add_programs };
+            if inputs.is_table() {
+                comparison.check_converted_ids(&job).await?;
+            }
+            // The catalog refuses a closed job and another definition, and a retry has the stored inputs.
+            let may_differ = job.phase < JobPhase::Deleting
+                && !job.is_closed_by_undo()
+                && job.retried_job.is_none()
+                && Box::pin(comparison.find_equivalent_definition(&job)).await?.is_some();
+            if may_differ && let Some(id) = Box::pin(comparison.find_differing_input(&job)).await? {
+                let error = ClientError::from(RequestError::LaunchConflict(id));
+                return Err(error.explain_launch_conflict(&inputs.get_type_causes()));
+            }
         }
         let mut opener = Opener {
             client: self,
@@ -96,20 +109,6 @@ impl Client {
         }
         let has_other_owner = options.job_id.is_some() && job.owner.is_some() && job.run_phase < RunPhase::Detached;
         let comparison = Comparison { client: self, opening: &opener.opening, inputs, may_add_programs };
-        // An earlier release may have converted the same file differently. The homes would refuse the run only after it
-        // has launched other programs, and then neither conversion could resume the job.
-        let may_differ = job.precedes_format_version_3() || comparison.has_earlier_conversion(&job);
-        if may_differ && options.job_id.is_some() && !inputs.is_listed_by_nodes() {
-            let differing_id = tokio::select! {
-                biased;
-                id = comparison.find_differing_input(&job) => id?,
-                error = self.send_launch_heartbeats(&job.name) => return Err(error),
-            };
-            if let Some(id) = differing_id {
-                return Err(ClientError::from(RequestError::LaunchConflict(id))
-                    .explain_launch_conflict(&inputs.get_type_causes()));
-            }
-        }
         let is_partial = has_other_owner
             && tokio::select! {
                 biased;

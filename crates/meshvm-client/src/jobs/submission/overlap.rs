@@ -96,7 +96,7 @@ impl Comparison<'_> {
     }
 
     /// Returns the definition of `job` if it is equivalent to that of the run.
-    async fn find_equivalent_definition(&self, job: &JobRecord) -> Result<Option<JobDefinition>> {
+    pub(super) async fn find_equivalent_definition(&self, job: &JobRecord) -> Result<Option<JobDefinition>> {
         let Some(stored) = self.client.find_definition(job.number).await? else { return Ok(None) };
         Ok(self.client.are_equivalent(job.number, &stored, &self.opening.definition).await?.then_some(stored))
     }
@@ -238,21 +238,6 @@ impl Comparison<'_> {
         Ok(false)
     }
 
-    /// Returns the id of a program that `job` has launched with another input.
-    pub(super) async fn find_differing_input(&self, job: &JobRecord) -> Result<Option<String>> {
-        let mut chunks = self.inputs.clone().into_launches(self.client);
-        while let Some(launches) = chunks.next().await? {
-            let ids = launches.iter().map(|launch| launch.program_id.clone()).collect();
-            let input_hashes = self.client.find_launches(job.number, ids).await?;
-            for launch in launches {
-                if input_hashes.get(&launch.program_id).is_some_and(|&hash| hash != launch.input_hash) {
-                    return Ok(Some(launch.program_id));
-                }
-            }
-        }
-        Ok(None)
-    }
-
     /// Returns the job's definition if the run may resume it.
     async fn check_resumable(&self, job: &JobRecord, overlap: Overlap) -> Result<JobDefinition> {
         let refuse = |reason: OverlapReason| Err(reason.into_error(job));
@@ -272,9 +257,7 @@ impl Comparison<'_> {
         let Some(stored) = self.find_equivalent_definition(job).await? else {
             return refuse(OverlapReason::OtherDefinition);
         };
-        if !self.inputs.is_listed_by_nodes()
-            && let Some(id) = self.find_differing_input(job).await?
-        {
+        if let Some(id) = self.find_differing_input(job).await? {
             return refuse(OverlapReason::OtherInput(id));
         }
         Ok(stored)

@@ -30,5 +30,5 @@ pub(crate) use self::launches::{LaunchBatch, LaunchOrigin};
 pub(crate) use self::purge::Purger;
 pub(crate) use self::results::{ResultReaders, find_result_end};
 pub(crate) use self::retained_inputs::{read_retained_input, read_retained_launches};
-pub(crate) use self::retry_origins::{list_retry_origins, store_retry_origins};
+pub(crate) use self::retry_origins::{list_all_retry_origins, list_retry_origins, store_retry_origins};
 pub(crate) use self::trace_requests::answer_trace_request;

@@ -4,13 +4,13 @@
 
 use std::ops::ControlFlow;
 
-use meshvm_protocol::{JobNumber, RetryOrigin};
+use meshvm_protocol::{Incarnation, JobNumber, JobResponse, RestoreScope, RetryOrigin};
 
 use crate::codec::{decode, encode};
 use crate::error::Result;
 use crate::leader::failure::{Failure, check_length};
 use crate::leader::history::list_incomplete_jobs;
-use crate::leader::tail::{REQUEST_BYTES_MAX, Tail, read_span};
+use crate::leader::tail::{REQUEST_BYTES_MAX, StoredRestore, Tail, read_span};
 use crate::state::Shard;
 use crate::store::{Memtable, TableReader, keys};
 
@@ -36,20 +36,39 @@ pub(crate) fn list_retry_origins(
     reader: &TableReader<'_>,
 ) -> Result<Vec<RetryOrigin>> {
     let (jobs_without_history, mut origins) = (list_incomplete_jobs(shard)?, Vec::new());
-    reader.scan(
-        &job.map_or_else(keys::get_retry_origin_prefix, keys::encode_retry_origin_prefix),
-        &[],
-        |_, value| {
-            let origin: RetryOrigin = decode(value.expect_inline())?;
-            // A separate retry passes the programs on to its own retries, which may have written instead.
-            if origin.is_separate
-                || read_span(origin.retry, reader)?.is_some()
-                || jobs_without_history.contains(&origin.retry.0)
-            {
-                origins.push(origin);
-            }
-            Ok(ControlFlow::Continue(()))
-        },
-    )?;
+    for origin in read_origins(job, reader)? {
+        // A separate retry passes the programs on to its own retries, which may have written instead.
+        if origin.is_separate
+            || read_span(origin.retry, reader)?.is_some()
+            || jobs_without_history.contains(&origin.retry.0)
+        {
+            origins.push(origin);
+        }
+    }
+    Ok(origins)
+}
+
+/// See `JobRequest::ListAllRetryOrigins`.
+pub(crate) fn list_all_retry_origins(
+    job: Option<JobNumber>,
+    shard: &Shard,
+    reader: &TableReader<'_>,
+) -> Result<JobResponse> {
+    // The log index names the last recovery that has restarted this shard. A backup of jobs does not say which shards its
+    // recoveries have restarted, so all of those count.
+    let restore_incarnation = StoredRestore::read(reader)?
+        .filter(|stored| stored.run.scope == RestoreScope::RecordsAndJobs)
+        .map_or(Incarnation::default(), |stored| stored.incarnation.unwrap_or(shard.ledger.incarnation));
+    let intact_incarnation = Incarnation::from_number(shard.applied.index).max(restore_incarnation);
+    Ok(JobResponse::AllRetryOrigins { origins: read_origins(job, reader)?, intact_incarnation })
+}
+
+fn read_origins(job: Option<JobNumber>, reader: &TableReader<'_>) -> Result<Vec<RetryOrigin>> {
+    let (prefix, mut origins) =
+        (job.map_or_else(keys::get_retry_origin_prefix, keys::encode_retry_origin_prefix), Vec::new());
+    reader.scan(&prefix, &[], |_, value| {
+        origins.push(decode(value.expect_inline())?);
+        Ok(ControlFlow::Continue(()))
+    })?;
     Ok(origins)
 }

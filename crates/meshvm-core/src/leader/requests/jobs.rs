@@ -12,9 +12,9 @@ use crate::leader::Leader;
 use crate::leader::failure::{Failure, check_disk_space, create_invalid_failure};
 use crate::leader::history::{HistoryNeeds, list_incomplete_jobs, read_program_ids, read_writes};
 use crate::leader::jobs::{
-    LaunchBatch, LaunchOrigin, WaitingCall, answer_trace_request, find_result_end, list_retry_origins,
-    read_combined_values, read_definition, read_id_block, read_launches, read_retained_launches, read_unfolded_results,
-    store_id_block, store_retry_origins,
+    LaunchBatch, LaunchOrigin, WaitingCall, answer_trace_request, find_result_end, list_all_retry_origins,
+    list_retry_origins, read_combined_values, read_definition, read_id_block, read_launches, read_retained_launches,
+    read_unfolded_results, store_id_block, store_retry_origins,
 };
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::Completion;
@@ -119,6 +119,10 @@ impl Leader {
             JobRequest::ListRetryOrigins { job } => {
                 let origins = list_retry_origins(job, shard, &self.tail.read(shard))?;
                 self.tail.respond_after_commit(id, Response::Jobs(JobResponse::RetryOrigins(origins)), 0, context);
+            }
+            JobRequest::ListAllRetryOrigins { job } => {
+                let response = list_all_retry_origins(job, shard, &self.tail.read(shard))?;
+                self.tail.respond_after_commit(id, Response::Jobs(response), 0, context);
             }
             JobRequest::CancelJob { job } => self.flag_job(id, job, &Command::CancelJob { job, closes: false })?,
             JobRequest::CloseJob { job } => self.flag_job(id, job, &Command::CancelJob { job, closes: true })?,

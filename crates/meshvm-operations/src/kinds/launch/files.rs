@@ -3,8 +3,8 @@
 
 use futures_util::stream;
 use meshvm_client::{
-    ClientError, InputCheckReport, InputCheckSummary, LAUNCH_CHUNK_LENGTH, LAUNCH_STEP, ListLauncher, NewCounts,
-    ShardListWriter, SortedEntries, hash_program_id,
+    ClientError, InputCheckPlan, InputCheckReport, InputCheckSummary, InputHash, LAUNCH_CHUNK_LENGTH, LAUNCH_STEP,
+    LaunchInputs, ListLauncher, NewCounts, ShardListWriter, SortedEntries, hash_program_id,
 };
 use meshvm_protocol::{BATCH_BYTES, JobNumber, Launch, ShardId, ShardIdList, decode_record_key};
 use serde::{Deserialize, Serialize};
@@ -17,20 +17,29 @@ use crate::kinds::import::{MissingSplits, ShardRows, StagedRows};
 use crate::task::{Task, TaskContext};
 
 pub(crate) async fn check_inputs(coordinator: &Coordinator) -> Result<InputCheckReport> {
+    let InputCheckPlan { hashes_inputs, compared_job, .. } = coordinator.parse_plan()?;
     let mut rows = StagedRows::stage_input(coordinator, None).await?;
-    let (_, id_hash) = check_rows(coordinator, &mut rows, None).await?;
+    let CheckedFiles { id_hash, inputs, .. } =
+        check_rows(coordinator, &mut rows, None, hashes_inputs, compared_job).await?;
     let (program_count, findings) = (rows.count_rows(), rows.merge_findings());
-    let summary = InputCheckSummary { program_count, id_hash: id_hash.to_string(), warnings: findings.list_warnings() };
-    Ok(InputCheckReport { summary, is_table: findings.has_table(), has_decimal_ids: findings.has_decimal_names() })
+    Ok(InputCheckReport {
+        summary: InputCheckSummary { program_count, id_hash: id_hash.to_string(), warnings: findings.list_warnings() },
+        is_table: findings.has_table(),
+        has_decimal_ids: findings.has_decimal_names(),
+        input_hash: inputs.as_ref().map(|inputs| inputs.input_hash),
+        differing_id: inputs.and_then(|inputs| inputs.differing_id),
+    })
 }
 
 pub(super) async fn launch_files(coordinator: &Coordinator, open: &mut OpenSubmission) -> Result<Vec<NewCounts>> {
     let mut rows = StagedRows::stage_input(coordinator, None).await?;
+    let LaunchInputs { input_hash } = coordinator.parse_plan()?;
     let job = open.submission.ids.is_none().then_some(open.plan.settings.job);
-    let (shards, id_hash) = check_rows(coordinator, &mut rows, job).await?;
-    if id_hash != open.plan.key.0 {
+    let CheckedFiles { shards, id_hash, inputs } =
+        check_rows(coordinator, &mut rows, job, input_hash.is_some(), None).await?;
+    if (id_hash, inputs.map(|inputs| inputs.input_hash)) != (open.plan.key.0, input_hash) {
         let url = coordinator.get_store()?.describe_object("");
-        return Err(Error::permanent(format!("the program ids in {url} have changed since the run began")));
+        return Err(Error::permanent(format!("the program ids or inputs in {url} have changed since the run began")));
     }
     // Without `job`, the submission has ids and keeps them.
     open.record_lists(coordinator, shards.iter().filter_map(|(_, shard)| shard.list).collect()).await?;
@@ -48,15 +57,33 @@ pub(super) async fn launch_files(coordinator: &Coordinator, open: &mut OpenSubmi
         .collect())
 }
 
-/// Fails if an id is not unique. Also returns the sum of all hashes.
+struct CheckedFiles {
+    shards: Vec<(ShardId, CheckedRows)>,
+    /// The sum over `shards`.
+    id_hash: u128,
+    inputs: Option<HashedRows>,
+}
+
+/// Fails if an id is not unique. See `CheckRows` for `job`, and `InputCheckPlan` for the other parameters.
 async fn check_rows(
     coordinator: &Coordinator,
     rows: &mut StagedRows,
     job: Option<JobNumber>,
-) -> Result<(Vec<(ShardId, CheckedRows)>, u128)> {
-    let shards = rows.run_shard_tasks(coordinator, "check", |rows| CheckRows { rows, job }).await?;
+    hashes_inputs: bool,
+    compared_job: Option<JobNumber>,
+) -> Result<CheckedFiles> {
+    let (shards, inputs) = if hashes_inputs {
+        let create_task = |rows| HashRows { check: CheckRows { rows, job }, compared_job };
+        let outputs = rows.run_shard_tasks(coordinator, "check", create_task).await?;
+        let (shards, hashed): (Vec<_>, Vec<_>) =
+            outputs.into_iter().map(|(shard, (checked, hashed))| ((shard, checked), hashed)).unzip();
+        let input_hash = hashed.iter().map(|rows| rows.input_hash).sum();
+        (shards, Some(HashedRows { input_hash, differing_id: hashed.into_iter().find_map(|rows| rows.differing_id) }))
+    } else {
+        (rows.run_shard_tasks(coordinator, "check", |rows| CheckRows { rows, job }).await?, None)
+    };
     let id_hash = shards.iter().map(|(_, shard)| shard.id_hash).fold(0, u128::wrapping_add);
-    Ok((shards, id_hash))
+    Ok(CheckedFiles { shards, id_hash, inputs })
 }
 
 /// Passes each id and input of the next chunk to `convert`. The chunk is empty only at the end.
@@ -83,6 +110,7 @@ async fn read_chunk<T: Send + 'static>(
     .await
 }
 
+/// `HashRows` replaces it from cluster version 5 on.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CheckRows {
     rows: ShardRows,
@@ -103,16 +131,46 @@ impl Task for CheckRows {
     type Output = Result<CheckedRows, MissingSplits>;
 
     async fn run(self, context: &TaskContext) -> Result<Self::Output> {
-        let sorter = match self.rows.collect_runs(context).await? {
+        Ok(HashRows { check: self, compared_job: None }.run(context).await?.map(|(checked, _)| checked))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HashRows {
+    check: CheckRows,
+    compared_job: Option<JobNumber>,
+}
+
+/// See `InputCheckReport`.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct HashedRows {
+    input_hash: InputHash,
+    differing_id: Option<String>,
+}
+
+impl Task for HashRows {
+    const NAME: &str = "launch: hash rows";
+    const MEMORY_BYTES: usize = ShardRows::MEMORY_BYTES;
+    type Output = Result<(CheckedRows, HashedRows), MissingSplits>;
+
+    async fn run(self, context: &TaskContext) -> Result<Self::Output> {
+        let (CheckRows { rows, job }, mut hashed) = (self.check, HashedRows::default());
+        let sorter = match rows.collect_runs(context).await? {
             Ok(sorter) => sorter,
             Err(missing) => return Ok(Err(missing)),
         };
-        let mut writer = self.job.map(|job| ShardListWriter::new(&context.client, job, self.rows.shard));
+        let mut writer = job.map(|job| ShardListWriter::new(&context.client, job, rows.shard));
         let mut checked = CheckedRows { row_count: sorter.entry_count, id_hash: 0, list: None };
         let mut entries = run_blocking(move || Ok(sorter.finish()?)).await?;
         while entries.peek_entry().is_some() {
-            let ids;
-            (ids, entries) = read_chunk(entries, |id, _| id).await?;
+            let inputs;
+            (inputs, entries) = read_chunk(entries, |id, input| (id, Launch::hash_input(input))).await?;
+            let hashes = inputs.iter().map(|(id, input_hash)| InputHash::from_launch(id, *input_hash));
+            hashed.input_hash = hashes.chain([hashed.input_hash]).sum();
+            if let (Some(job), None) = (self.compared_job, &hashed.differing_id) {
+                hashed.differing_id = context.client.find_conflicting_id(job, inputs.clone()).await?;
+            }
+            let ids = Vec::from_iter(inputs.into_iter().map(|(id, _)| id));
             checked.id_hash = ids.iter().map(|id| hash_program_id(id)).fold(checked.id_hash, u128::wrapping_add);
             context.add_progress(ids.len() as u64, 0);
             if let Some(writer) = &mut writer {
@@ -122,7 +180,7 @@ impl Task for CheckRows {
         if let Some(writer) = writer {
             checked.list = Some(writer.finish().await?);
         }
-        Ok(Ok(checked))
+        Ok(Ok((checked, hashed)))
     }
 }
 
