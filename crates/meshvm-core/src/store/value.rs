@@ -61,7 +61,20 @@ pub(crate) struct LoggedValue {
 
 /// The commands that the last read unpacked. Neighbouring keys often share them.
 #[derive(Default)]
-pub(crate) struct UnpackedCommands(Option<(LogPosition, Bytes)>);
+pub(crate) struct UnpackedCommands {
+    last: Option<(LogPosition, Bytes)>,
+    /// The sum over all reads.
+    unpacked_bytes: usize,
+}
+
+impl UnpackedCommands {
+    /// Whether the reader of a page should end it. A small value can share its commands with megabytes of other writes, so
+    /// the size of a page does not bound its work.
+    pub(crate) fn has_reached_page_limit(&self) -> bool {
+        const PAGE_UNPACKED_BYTES_MAX: usize = 32 << 20;
+        self.unpacked_bytes >= PAGE_UNPACKED_BYTES_MAX
+    }
+}
 
 impl LoggedValue {
     pub(crate) fn new(slice: LogSlice, part: Option<(u32, NonZeroU32)>) -> Self {
@@ -70,9 +83,13 @@ impl LoggedValue {
 
     pub(crate) fn read(self, log: &dyn LogReader, cache: &mut UnpackedCommands) -> Result<Bytes> {
         let Some((offset, length)) = self.part else { return self.slice.read(log) };
-        let commands = match &mut cache.0 {
+        let commands = match &mut cache.last {
             Some((position, commands)) if *position == self.slice.position => commands,
-            stale => &mut stale.insert((self.slice.position, unpack_commands(&self.slice.read(log)?)?)).1,
+            stale => {
+                let commands = unpack_commands(&self.slice.read(log)?)?;
+                cache.unpacked_bytes = cache.unpacked_bytes.saturating_add(commands.len());
+                &mut stale.insert((self.slice.position, commands)).1
+            }
         };
         Ok(Bytes::copy_from_slice(&commands[offset as usize..][..length.get() as usize]))
     }

@@ -6,6 +6,7 @@ mod calls;
 mod cancellations;
 mod catch_up;
 mod checkpoints;
+mod combined_values;
 mod elections;
 mod feeds;
 mod foundings;

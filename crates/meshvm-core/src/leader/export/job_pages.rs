@@ -254,7 +254,7 @@ fn add_results(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failu
             retained_input,
         };
         page.entries.push(JobEntry::Program(read_launch(job, program_id, shard)?, state));
-        Ok(Visit::Read { value_bytes: byte_count })
+        Ok(Visit::Read { value_bytes: if cache.has_reached_page_limit() { BATCH_BYTES } else { byte_count } })
     })
 }
 

@@ -94,7 +94,7 @@ impl Reader {
     }
 }
 
-/// Visits the applied results of `job` from `first_index` on, without their traces.
+/// Visits the applied results of `job` from `first_index` on, without their traces. It may end after any result.
 pub(super) fn scan_results(
     job: JobNumber,
     first_index: u64,
@@ -107,7 +107,8 @@ pub(super) fn scan_results(
         let program_id =
             keys::decode_result(key).ok_or_else(|| FatalError::ViolatedInvariant(format!("result key {key:?}")))?;
         let packed_outcome = strip_trace(&value.read_cached(&context.disk.log, &mut cache)?);
-        Ok(visit(ProgramResult { program_id: program_id.to_owned(), packed_outcome }))
+        let flow = visit(ProgramResult { program_id: program_id.to_owned(), packed_outcome });
+        Ok(if cache.has_reached_page_limit() { ControlFlow::Break(()) } else { flow })
     })
 }
 

@@ -47,7 +47,7 @@ pub(crate) fn read_retained_launches(
         let launch = Launch { input_hash: read_launch(job, &program_id, shard)?.input_hash, program_id, packed_input };
         byte_count += launch.estimate_bytes();
         launches.push(Some(launch));
-        if byte_count >= BATCH_BYTES {
+        if byte_count >= BATCH_BYTES || cache.has_reached_page_limit() {
             break;
         }
     }

@@ -118,7 +118,8 @@ fn read_traces(job: JobNumber, first_index: u64, shard: &Shard, context: &Contex
         let stored = value.read_cached(&context.disk.log, &mut cache)?;
         traces.extend(keys::decode_result(key).map(|id| (id.to_owned(), stored.slice_ref(split_trace(&stored).1))));
         byte_count += key.len() + stored.len();
-        Ok(if byte_count < TRACE_PAGE_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        let is_full = byte_count >= TRACE_PAGE_BYTES || cache.has_reached_page_limit();
+        Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
     Ok(traces)
 }
