@@ -304,7 +304,9 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1306: `restore URL` drops the partition lists of sweeps](bugs/B1306-url-restore-drops-sweep-lists.md)
 - [B1307: after a recovery and a restore, the repeat of a finished sweep fails](bugs/B1307-restore-omits-lost-sweep-lists.md)
 - [B1308: a feed lacks the first writes after a recovery](bugs/B1308-feed-misses-writes-after-a-recovery.md)
+- [B1309: `job retry` repeats a lost retry whose writes an import has brought back](bugs/B1309-import-hides-a-lost-retry.md)
 - [B131: With a small budget, a huge job delays a small one by seconds](bugs/B131-burst-after-checkpoint.md)
+- [B1310: after a recovery, a combined job reports a wrong total as complete](bugs/B1310-total-omits-a-lost-run.md)
 - [B1311: One wrong clock makes the retention delete new jobs](bugs/B1311-clock-expires-new-jobs.md)
 - [B1312: After a wrong clock at `cluster init`, an old directory stops the current nodes](bugs/B1312-clock-selects-the-founding.md)
 - [B1313: every local user can read a backup at a `file://` URL](bugs/B1313-url-backup-readable-by-others.md)
@@ -313,7 +315,10 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1316: a child ran its function's module without the package, and without its parent's other imports](bugs/B1316-child-skips-imports-of-its-parent.md)
 - [B1317: each child repeated the writes and the output of a top level](bugs/B1317-children-repeat-top-level-writes.md)
 - [B1318: a child's uncatchable error became a catchable `ChildError`](bugs/B1318-parent-catches-uncatchable-error.md)
+- [B1319: a combined value has an arbitrary part of a later run](bugs/B1319-combined-value-has-part-of-a-later-run.md)
 - [B132: a trace still says `failed` after a retry](bugs/B132-dashboard-stale-trace.md)
+- [B1320: a refused run cancels a sweep, and launches its own inputs](bugs/B1320-refused-run-changes-its-job.md)
+- [B1321: a cancelled sweep reports 0 launches after its programs have written](bugs/B1321-sweep-reports-zero-launches.md)
 - [B1322: an empty object with the name of a directory hid its files](bugs/B1322-empty-object-hides-directory.md)
 - [B1323: a partition of a Delta table was imported with its deleted rows](bugs/B1323-partition-of-a-table.md)
 - [B1324: a damaged manifest turned off the checks of an export](bugs/B1324-damaged-export-manifest.md)
@@ -382,6 +387,13 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B148: a failed export replaced the previous one with a valid part](bugs/B148-failed-export-replaces-file.md)
 - [B149: flat JSON Lines and tables accepted mixed currencies](bugs/B149-flat-rows-mix-currencies.md)
 - [B150: the command that ended last lost its output](bugs/B150-output-of-later-run-lost.md)
+- [B1500: `--inputs-from` takes an arbitrary part of a later run](bugs/B1500-inputs-from-takes-part-of-a-later-run.md)
+- [B1501: the repeat of a URL run succeeds with the earlier inputs](bugs/B1501-url-repeat-ignores-changed-inputs.md)
+- [B1502: a sweep reports the results of a run that joins its job](bugs/B1502-sweep-reports-a-later-run.md)
+- [B1503: a repeat whose operation is refused has cancelled the running one](bugs/B1503-refused-repeat-cancels-the-sweep.md)
+- [B1504: the activation of a version moves the replicas of a new cluster](bugs/B1504-activation-moves-replicas.md)
+- [B1505: a failed `combine` of a large value causes elections](bugs/B1505-failed-combine-causes-elections.md)
+- [B1506: an unnamed run "shares program ids" with an unrelated job of a URL](bugs/B1506-unrelated-url-job-shares-ids.md)
 - [B151: a file with other categories in each row group was refused](bugs/B151-parquet-categories-per-row-group.md)
 - [B152: `--decimal-separator ,` multiplied a Parquet decimal by 1,000](bugs/B152-parquet-decimal-with-comma.md)
 - [B1520: a prune deletes files that the backup or the restore of another cluster needs](bugs/B1520-clusters-that-share-a-backup-url.md)

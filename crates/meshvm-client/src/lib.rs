@@ -92,7 +92,9 @@ pub use jobs::submission::ShardListWriter;
 pub use jobs::trace::{Position, ProgramTrace, TracedStop};
 pub use jobs::trace_tree::{TracedChild, TracedFork};
 pub use jobs::undo::{JobUndo, UndoSummary};
-pub use jobs::url_inputs::{InputCheckPlan, InputCheckReport, InputCheckSummary, InputHash};
+pub use jobs::url_inputs::{
+    ComparedJob, InputCheckPlan, InputCheckReport, InputCheckSummary, InputHash, JobComparison,
+};
 pub use meshvm_formats::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, FormatError, ImportArguments,
     OutputEncoder, OutputFile, OutputFormat, PartFormat, QuoteStyle, RecordBatches, Source, SourceList, TableBuilder,

@@ -1,10 +1,13 @@
 //! Inputs at a URL, which only the nodes read (docs/architecture/sweeps.md).
 
+use std::collections::HashSet;
 use std::iter::Sum;
 use std::num::ParseIntError;
 
 use meshvm_formats::FileOptions;
-use meshvm_protocol::{CLUSTER_VERSION_5, JobNumber, OperationKind, StorageUrl, SubmissionKey};
+use meshvm_protocol::{
+    CLUSTER_VERSION_5, IdBlockAddress, JobNumber, JobRecord, OperationKind, ShardId, StorageUrl, SubmissionKey,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use twox_hash::XxHash3_128;
@@ -53,9 +56,34 @@ pub struct InputCheckPlan {
     /// Since cluster version 5.
     #[serde(default)]
     pub hashes_inputs: bool,
-    /// The job with whose launches the rows are compared. Requires `hashes_inputs`.
+    /// Requires `hashes_inputs`.
     #[serde(default)]
-    pub compared_job: Option<JobNumber>,
+    pub compared_job: Option<ComparedJob>,
+}
+
+/// The job with whose launches the rows are compared.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ComparedJob {
+    pub name: String,
+    pub number: JobNumber,
+    /// Further ids of the job, which may not be launched yet.
+    pub id_blocks: Vec<IdBlockAddress>,
+}
+
+/// How some inputs relate to the programs of a job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobComparison {
+    pub has_shared_ids: bool,
+    /// A program that the job has launched with another input.
+    pub differing_id: Option<String>,
+}
+
+impl JobComparison {
+    /// Adds the comparison of further inputs.
+    pub fn merge(&mut self, other: Self) {
+        self.has_shared_ids |= other.has_shared_ids;
+        self.differing_id = self.differing_id.take().or(other.differing_id);
+    }
 }
 
 /// The summary of `OperationKind::InputCheck`. A node of cluster version 4 reports only `summary`.
@@ -70,9 +98,9 @@ pub struct InputCheckReport {
     pub has_decimal_ids: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub input_hash: Option<InputHash>,
-    /// A program that the compared job has launched with another input.
+    /// With `InputCheckPlan::compared_job`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub differing_id: Option<String>,
+    pub comparison: Option<JobComparison>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,11 +131,36 @@ impl Client {
         ))
     }
 
-    pub(crate) async fn run_input_check(
+    /// Lets the nodes read `inputs` again. Requires cluster version 5.
+    pub(crate) async fn compare_url_inputs(
+        &self,
+        inputs: &UrlInputs,
+        job: &JobRecord,
+        id_blocks: Vec<IdBlockAddress>,
+    ) -> Result<JobComparison> {
+        let compared_job = ComparedJob { name: job.name.clone(), number: job.number, id_blocks };
+        let report = self.run_input_check(&inputs.url, &inputs.options, Some(compared_job)).await?;
+        if report.input_hash != inputs.input_hash {
+            return Err(ClientError::InvalidArgument(format!("{} has changed since the run began", inputs.url)));
+        }
+        report.comparison.ok_or_else(|| ClientError::unexpected_response("a comparison with a job"))
+    }
+
+    /// Returns the ids in `job.id_blocks` that name a partition of `shard`, or `None` if a block is lost.
+    pub async fn read_compared_ids(&self, job: &ComparedJob, shard: ShardId) -> Result<Option<HashSet<String>>> {
+        let mut shard_ids = HashSet::new();
+        for &address in &job.id_blocks {
+            let Some(ids) = self.read_id_block((&job.name, job.number), address).await? else { return Ok(None) };
+            shard_ids.extend(ids.into_iter().filter(|id| self.map().locate_partition(id) == shard));
+        }
+        Ok(Some(shard_ids))
+    }
+
+    async fn run_input_check(
         &self,
         url: &StorageUrl,
         options: &FileOptions,
-        compared_job: Option<JobNumber>,
+        compared_job: Option<ComparedJob>,
     ) -> Result<InputCheckReport> {
         let hashes_inputs = self.is_version_active(CLUSTER_VERSION_5).await?;
         let plan = InputCheckPlan { options: options.clone(), hashes_inputs, compared_job };

@@ -42,6 +42,13 @@ impl Bank {
         self.run_command("run sum.py --inputs sum.jsonl --job-id sum --combine").assert_success().parse_json()
     }
 
+    /// Returns a range with one number whose program in the first job has `home`.
+    fn find_number_at_home(&self, home: u32) -> std::ops::Range<u64> {
+        let is_at_home =
+            |number: &u64| self.client.map().locate_program(JobNumber(1), &number.to_string()) == ShardId(home);
+        (0..1000).find(is_at_home).map(|number| number..number + 1).unwrap()
+    }
+
     #[track_caller]
     fn assert_lost_values(&self) {
         let output = self.run_command("job results sum");
@@ -181,18 +188,27 @@ fn job_whose_second_run_the_catalog_has_lost_has_no_combined_value() {
 #[test]
 fn lost_run_does_not_pass_for_the_lost_programs_of_another() {
     let bank = Bank::start_six_nodes();
-    let find_number = |home| {
-        let is_at_home =
-            |number: &u64| bank.client.map().locate_program(JobNumber(1), &number.to_string()) == ShardId(home);
-        (0..1000).find(is_at_home).map(|number| number..number + 1).unwrap()
-    };
-    bank.run_sum(find_number(3));
+    bank.run_sum(bank.find_number_at_home(3));
     assert_eq!(bank.get_job_number("sum"), JobNumber(1));
-    bank.lose_catalog_entries(|| _ = bank.run_sum(find_number(2)));
+    bank.lose_catalog_entries(|| _ = bank.run_sum(bank.find_number_at_home(2)));
     bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
     bank.run_command("cluster wait --timeout=180").assert_success();
     bank.lose_nodes(3);
     let output = bank.run_command("job results sum");
     assert_eq!((output.code, &output.stdout[..]), (Some(1), ""));
     assert_eq!(bank.run_command("job status sum --json").parse_json()["launched_count"], 1);
+}
+
+/// B1001. A value does not name its programs, so a restore cannot tell whether it overlaps those of the other homes.
+#[test]
+#[should_panic(expected = "LostValues")]
+fn restore_loads_the_value_of_a_home_that_had_finished_before_the_others() {
+    let bank = Bank::start_six_nodes();
+    bank.run_sum(bank.find_number_at_home(3));
+    bank.create_backup("backup");
+    let expected = bank.run_sum(bank.find_number_at_home(2));
+    bank.run_command("cluster wait --timeout=180").assert_success();
+    bank.lose_nodes(3);
+    bank.run_command("restore backup --overwrite").assert_success();
+    assert_eq!(bank.run_command("job results sum").assert_success().parse_json(), expected);
 }

@@ -125,3 +125,20 @@ fn repeat_whose_operation_is_refused_leaves_the_running_one() {
     assert_eq!(list_launch_operations(&cluster), expected);
     assert_eq!(get_job(&cluster)["outcome"], "running");
 }
+
+#[test]
+fn unnamed_run_of_a_url_is_refused_only_if_it_shares_an_id() {
+    let cluster = start_cluster();
+    start_slow_launch(&cluster, &write_rows(&cluster, "first/rows.jsonl", 0..ROW_COUNT, None), "--job-id job");
+    let run_rows = |indexes| {
+        run_command(
+            &cluster,
+            &format!("run echo.py --inputs {}", write_rows(&cluster, "second/rows.jsonl", indexes, None)),
+        )
+    };
+    // The first id is launched, and the last one is only recorded.
+    for shared_index in [0, ROW_COUNT - 1] {
+        run_rows(shared_index..shared_index + 1).assert_error("shares program ids");
+    }
+    assert_eq!(run_rows(ROW_COUNT..ROW_COUNT + 10).assert_success().parse_json_lines().len(), 10);
+}

@@ -7,19 +7,20 @@ use super::overlap::Comparison;
 use crate::jobs::inputs::{UrlInputs, create_partition_launches};
 use crate::jobs::partitions::PartitionLister;
 use crate::jobs::run::node_launch::{read_input_hash, refuse_other_inputs};
-use crate::{Client, ClientError, InputHash, Result};
+use crate::{Client, ClientError, InputHash, JobComparison, Result};
 
 impl Client {
-    /// Takes program ids, each with the hash of its input. Returns the first that `job` has launched with another input.
-    pub async fn find_conflicting_id(&self, job: JobNumber, inputs: Vec<(String, [u8; 16])>) -> Result<Option<String>> {
+    /// Compares program ids, each with the hash of its input, with the launches of `job`.
+    pub async fn compare_launches(&self, job: JobNumber, inputs: Vec<(String, [u8; 16])>) -> Result<JobComparison> {
         let launched = self.find_launches(job, inputs.iter().map(|(id, _)| id.clone()).collect()).await?;
         let is_conflicting = |(id, hash): &(String, _)| launched.get(id).is_some_and(|launched| launched != hash);
-        Ok(inputs.into_iter().find(is_conflicting).map(|(id, _)| id))
+        let differing_id = inputs.into_iter().find(is_conflicting).map(|(id, _)| id);
+        Ok(JobComparison { has_shared_ids: !launched.is_empty(), differing_id })
     }
 
     async fn find_conflicting_launch(&self, job: JobNumber, launches: Vec<Launch>) -> Result<Option<String>> {
         let inputs = launches.into_iter().map(|launch| (launch.program_id, launch.input_hash));
-        self.find_conflicting_id(job, inputs.collect()).await
+        Ok(self.compare_launches(job, inputs.collect()).await?.differing_id)
     }
 }
 
@@ -46,7 +47,7 @@ impl Comparison<'_> {
     }
 
     async fn find_differing_row(&self, job: &JobRecord, inputs: &UrlInputs) -> Result<Option<String>> {
-        let UrlInputs { url, options, key, input_hash: input_hash @ Some(_), .. } = inputs else { return Ok(None) };
+        let UrlInputs { key, input_hash: input_hash @ Some(_), .. } = inputs else { return Ok(None) };
         if let Some(operation_id) = job.find_launch_operation(*key) {
             match self.client.read_operation(operation_id).await {
                 Ok(operation) if covers_inputs(&operation, *input_hash)? => return Ok(None),
@@ -54,7 +55,7 @@ impl Comparison<'_> {
                 Err(error) => return Err(error),
             }
         }
-        Ok(self.client.run_input_check(url, options, Some(job.number)).await?.differing_id)
+        Ok(self.client.compare_url_inputs(inputs, job, Vec::new()).await?.differing_id)
     }
 
     async fn find_differing_partition(&self, job: &JobRecord, prefix: &str) -> Result<Option<String>> {

@@ -11,6 +11,8 @@ use crate::jobs::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT};
 use crate::{Client, ClientError, Inputs, OverlapReason, Result};
 
 const CONCURRENT_COMPARISON_COUNT: usize = 16;
+/// The task of each shard reads all ids of the open submissions with which a URL is compared.
+const COMPARED_OPEN_ID_COUNT_MAX: u64 = 1_000_000;
 
 impl OverlapReason {
     pub(super) fn into_error(self, job: &JobRecord) -> ClientError {
@@ -160,7 +162,28 @@ impl Comparison<'_> {
         if overlap.has_shared_ids && self.inputs.single_input_hash().is_some() {
             overlap.has_shared_ids = self.find_differing_input(job).await?.is_none();
         }
+        overlap.has_shared_ids = overlap.has_shared_ids && !Box::pin(self.is_disjoint_url(job)).await?;
         Ok(overlap)
+    }
+
+    /// Whether the inputs are a URL, and the nodes find none of its ids in `job`.
+    async fn is_disjoint_url(&self, job: &JobRecord) -> Result<bool> {
+        let Some(inputs) = self.inputs.get_url_inputs().filter(|inputs| inputs.input_hash.is_some()) else {
+            return Ok(false);
+        };
+        // The homes of an abandoned job may have lost launches.
+        if job.is_abandoned() || self.client.find_submission(&job.name, self.opening.key).await?.is_some() {
+            return Ok(false);
+        }
+        // The homes have all ids of the other submissions.
+        let (mut id_blocks, mut id_count) = (Vec::new(), 0);
+        for submission in self.client.list_submissions(job, false).await? {
+            let Some(ids) = submission.ids else { return Ok(false) };
+            id_count += ids.program_count;
+            id_blocks.extend(submission.list_blocks());
+        }
+        Ok(id_count <= COMPARED_OPEN_ID_COUNT_MAX
+            && !self.client.compare_url_inputs(inputs, job, id_blocks).await?.has_shared_ids)
     }
 
     /// No client waits for a detached job, so the next run of its program removes it from the unreleased jobs.
@@ -204,7 +227,7 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    /// Gives a concurrent run the time to record its remaining blocks.
+    /// Gives a concurrent run the time to record its remaining blocks, and waits for as long as the nodes are listing them.
     pub(super) async fn wait_for_ids(
         &self,
         job: &JobRecord,
@@ -212,12 +235,13 @@ impl Comparison<'_> {
     ) -> Result<Option<Vec<IdBlockAddress>>> {
         let list_blocks = |submission: &Submission| submission.ids.map(|_| submission.list_blocks());
         let mut addresses = list_blocks(submission);
-        for _ in 0..SILENT_POLL_COUNT {
-            if addresses.is_none() {
-                sleep(JOB_POLL_INTERVAL).await;
-                addresses =
-                    self.client.find_submission(&job.name, submission.key).await?.as_ref().and_then(list_blocks);
-            }
+        let mut silent_poll_count = 0;
+        while addresses.is_none() && silent_poll_count < SILENT_POLL_COUNT {
+            sleep(JOB_POLL_INTERVAL).await;
+            let is_listing =
+                self.client.is_launch_running(&self.client.get_job(&job.name).await?, submission.key).await?;
+            silent_poll_count = if is_listing { 0 } else { silent_poll_count + 1 };
+            addresses = self.client.find_submission(&job.name, submission.key).await?.as_ref().and_then(list_blocks);
         }
         Ok(addresses)
     }

@@ -3,8 +3,9 @@
 
 use futures_util::stream;
 use meshvm_client::{
-    ClientError, InputCheckPlan, InputCheckReport, InputCheckSummary, InputHash, LAUNCH_CHUNK_LENGTH, LAUNCH_STEP,
-    LaunchInputs, ListLauncher, NewCounts, ShardListWriter, SortedEntries, hash_program_id,
+    ClientError, ComparedJob, InputCheckPlan, InputCheckReport, InputCheckSummary, InputHash, JobComparison,
+    LAUNCH_CHUNK_LENGTH, LAUNCH_STEP, LaunchInputs, ListLauncher, NewCounts, ShardListWriter, SortedEntries,
+    hash_program_id,
 };
 use meshvm_protocol::{BATCH_BYTES, JobNumber, Launch, ShardId, ShardIdList, decode_record_key};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ use crate::task::{Task, TaskContext};
 pub(crate) async fn check_inputs(coordinator: &Coordinator) -> Result<InputCheckReport> {
     let InputCheckPlan { hashes_inputs, compared_job, .. } = coordinator.parse_plan()?;
     let mut rows = StagedRows::stage_input(coordinator, None).await?;
+    let is_compared = compared_job.is_some();
     let CheckedFiles { id_hash, inputs, .. } =
         check_rows(coordinator, &mut rows, None, hashes_inputs, compared_job).await?;
     let (program_count, findings) = (rows.count_rows(), rows.merge_findings());
@@ -27,7 +29,7 @@ pub(crate) async fn check_inputs(coordinator: &Coordinator) -> Result<InputCheck
         is_table: findings.has_table(),
         has_decimal_ids: findings.has_decimal_names(),
         input_hash: inputs.as_ref().map(|inputs| inputs.input_hash),
-        differing_id: inputs.and_then(|inputs| inputs.differing_id),
+        comparison: inputs.filter(|_| is_compared).map(|inputs| inputs.comparison),
     })
 }
 
@@ -70,15 +72,17 @@ async fn check_rows(
     rows: &mut StagedRows,
     job: Option<JobNumber>,
     hashes_inputs: bool,
-    compared_job: Option<JobNumber>,
+    compared_job: Option<ComparedJob>,
 ) -> Result<CheckedFiles> {
     let (shards, inputs) = if hashes_inputs {
-        let create_task = |rows| HashRows { check: CheckRows { rows, job }, compared_job };
+        let create_task = |rows| HashRows { check: CheckRows { rows, job }, compared_job: compared_job.clone() };
         let outputs = rows.run_shard_tasks(coordinator, "check", create_task).await?;
         let (shards, hashed): (Vec<_>, Vec<_>) =
             outputs.into_iter().map(|(shard, (checked, hashed))| ((shard, checked), hashed)).unzip();
         let input_hash = hashed.iter().map(|rows| rows.input_hash).sum();
-        (shards, Some(HashedRows { input_hash, differing_id: hashed.into_iter().find_map(|rows| rows.differing_id) }))
+        let mut comparison = JobComparison::default();
+        hashed.into_iter().for_each(|rows| comparison.merge(rows.comparison));
+        (shards, Some(HashedRows { input_hash, comparison }))
     } else {
         (rows.run_shard_tasks(coordinator, "check", |rows| CheckRows { rows, job }).await?, None)
     };
@@ -138,14 +142,14 @@ impl Task for CheckRows {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HashRows {
     check: CheckRows,
-    compared_job: Option<JobNumber>,
+    compared_job: Option<ComparedJob>,
 }
 
 /// See `InputCheckReport`.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct HashedRows {
     input_hash: InputHash,
-    differing_id: Option<String>,
+    comparison: JobComparison,
 }
 
 impl Task for HashRows {
@@ -159,6 +163,10 @@ impl Task for HashRows {
             Ok(sorter) => sorter,
             Err(missing) => return Ok(Err(missing)),
         };
+        let compared_ids = match &self.compared_job {
+            Some(job) => context.client.read_compared_ids(job, rows.shard).await?,
+            None => None,
+        };
         let mut writer = job.map(|job| ShardListWriter::new(&context.client, job, rows.shard));
         let mut checked = CheckedRows { row_count: sorter.entry_count, id_hash: 0, list: None };
         let mut entries = run_blocking(move || Ok(sorter.finish()?)).await?;
@@ -167,8 +175,10 @@ impl Task for HashRows {
             (inputs, entries) = read_chunk(entries, |id, input| (id, Launch::hash_input(input))).await?;
             let hashes = inputs.iter().map(|(id, input_hash)| InputHash::from_launch(id, *input_hash));
             hashed.input_hash = hashes.chain([hashed.input_hash]).sum();
-            if let (Some(job), None) = (self.compared_job, &hashed.differing_id) {
-                hashed.differing_id = context.client.find_conflicting_id(job, inputs.clone()).await?;
+            if let Some(job) = &self.compared_job {
+                hashed.comparison.merge(context.client.compare_launches(job.number, inputs.clone()).await?);
+                let is_compared_id = |id| compared_ids.as_ref().is_none_or(|ids| ids.contains(id));
+                hashed.comparison.has_shared_ids |= inputs.iter().any(|(id, _)| is_compared_id(id));
             }
             let ids = Vec::from_iter(inputs.into_iter().map(|(id, _)| id));
             checked.id_hash = ids.iter().map(|id| hash_program_id(id)).fold(checked.id_hash, u128::wrapping_add);
