@@ -391,7 +391,6 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1501: the repeat of a URL run succeeds with the earlier inputs](bugs/B1501-url-repeat-ignores-changed-inputs.md)
 - [B1502: a sweep reports the results of a run that joins its job](bugs/B1502-sweep-reports-a-later-run.md)
 - [B1503: a repeat whose operation is refused has cancelled the running one](bugs/B1503-refused-repeat-cancels-the-sweep.md)
-- [B1504: the activation of a version moves the replicas of a new cluster](bugs/B1504-activation-moves-replicas.md)
 - [B1505: a failed `combine` of a large value causes elections](bugs/B1505-failed-combine-causes-elections.md)
 - [B1506: an unnamed run "shares program ids" with an unrelated job of a URL](bugs/B1506-unrelated-url-job-shares-ids.md)
 - [B151: a file with other categories in each row group was refused](bugs/B151-parquet-categories-per-row-group.md)

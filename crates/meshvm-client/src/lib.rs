@@ -73,6 +73,7 @@ pub use jobs::call::{CallOptions, OVERLOAD_RETRY_DELAY};
 pub use jobs::definition::DefinitionArguments;
 pub use jobs::duration::{parse_duration, parse_start_timeout};
 pub use jobs::input_file::INPUT_SHAPE;
+pub use jobs::input_hash::{InputHash, LaunchInputs};
 pub use jobs::inputs::{Inputs, hash_program_id};
 pub use jobs::job_control::{HistoryStatus, JobStatus, LockWaitStatus};
 pub use jobs::job_list::{JobFilter, JobList, JobListing, JobOutcome, JobQuery};
@@ -84,7 +85,7 @@ pub use jobs::result_groups::{ResultExample, ResultGroup, ResultGroups};
 pub use jobs::results::{CombineError, FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use jobs::retention::{Retention, enforce_retention};
 pub use jobs::run::list_launcher::{LAUNCH_CHUNK_LENGTH, LaunchSettings, ListLauncher, NewCounts};
-pub use jobs::run::node_launch::{LAUNCH_STEP, LaunchInputs, LaunchPlan, LaunchSummary};
+pub use jobs::run::node_launch::{LAUNCH_STEP, LaunchPlan, LaunchSummary};
 pub use jobs::run::{JobRun, RunEnding, RunProgress, RunSummary};
 pub use jobs::run_options::{JobRetry, RetryOptions, RunOptions, RunPlan};
 pub use jobs::schedule::ATTEMPT_TIMEOUT;
@@ -92,9 +93,7 @@ pub use jobs::submission::ShardListWriter;
 pub use jobs::trace::{Position, ProgramTrace, TracedStop};
 pub use jobs::trace_tree::{TracedChild, TracedFork};
 pub use jobs::undo::{JobUndo, UndoSummary};
-pub use jobs::url_inputs::{
-    ComparedJob, InputCheckPlan, InputCheckReport, InputCheckSummary, InputHash, JobComparison,
-};
+pub use jobs::url_inputs::{ComparedJob, InputCheckPlan, InputCheckReport, InputCheckSummary, JobComparison};
 pub use meshvm_formats::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, FormatError, ImportArguments,
     OutputEncoder, OutputFile, OutputFormat, PartFormat, QuoteStyle, RecordBatches, Source, SourceList, TableBuilder,

@@ -2,7 +2,7 @@
 //!
 //! | Topic | Modules |
 //! |---|---|
-//! | What a job runs | `program_file`, `definition`, `inputs`, `input_file`, `hop_estimator`, `job_inputs`, `partitions` |
+//! | What a job runs | `program_file`, `definition`, `inputs`, `input_file`, `url_inputs`, `input_hash`, `hop_estimator`, `job_inputs`, `partitions` |
 //! | Running it | `run_options`, `run`, `call`, `dry_run`, `latency` |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts`, `lost_retries` |
 //! | Results | `results`, `result_cursor`, `rollback_check`, `job_results`, `result_groups`, `combiner`, `combined_results` |
@@ -19,6 +19,7 @@ pub(crate) mod dry_run;
 pub(crate) mod duration;
 pub(crate) mod hop_estimator;
 pub(crate) mod input_file;
+pub(crate) mod input_hash;
 pub(crate) mod inputs;
 pub(crate) mod job_ages;
 pub(crate) mod job_control;

@@ -1,8 +1,6 @@
 //! Inputs at a URL, which only the nodes read (docs/architecture/sweeps.md).
 
 use std::collections::HashSet;
-use std::iter::Sum;
-use std::num::ParseIntError;
 
 use meshvm_formats::FileOptions;
 use meshvm_protocol::{
@@ -10,43 +8,9 @@ use meshvm_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use twox_hash::XxHash3_128;
 
 use crate::jobs::inputs::UrlInputs;
-use crate::{Client, ClientError, Inputs, Result};
-
-/// A hash of a set of program ids with their inputs. It is serialized as text, because it exceeds the numbers of JSON.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct InputHash(u128);
-
-impl InputHash {
-    /// Takes the fields of a `Launch`.
-    pub fn from_launch(program_id: &str, input_hash: [u8; 16]) -> Self {
-        Self(XxHash3_128::oneshot(&[&input_hash, program_id.as_bytes()].concat()))
-    }
-}
-
-/// Gives the hash of the union of disjoint sets.
-impl Sum for InputHash {
-    fn sum<I: Iterator<Item = Self>>(hashes: I) -> Self {
-        Self(hashes.map(|hash| hash.0).fold(0, u128::wrapping_add))
-    }
-}
-
-impl From<InputHash> for String {
-    fn from(hash: InputHash) -> Self {
-        hash.0.to_string()
-    }
-}
-
-impl TryFrom<String> for InputHash {
-    type Error = ParseIntError;
-
-    fn try_from(digits: String) -> Result<Self, ParseIntError> {
-        digits.parse().map(Self)
-    }
-}
+use crate::{Client, ClientError, InputHash, Inputs, Result};
 
 /// The plan of `OperationKind::InputCheck`.
 #[derive(Debug, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use super::launcher::RunState;
 use super::list_launcher::LaunchSettings;
 use crate::environment::Random;
 use crate::jobs::catalog::{HEARTBEAT_INTERVAL, refuse_deleted, refuse_undone};
+use crate::jobs::input_hash::{LaunchInputs, read_input_hash, refuse_other_inputs};
 use crate::jobs::job_control::count_launches;
 use crate::operations::compute_poll_interval;
 use crate::{Client, ClientError, InputHash, Inputs, OperationPhase, OperationStatus, Result};
@@ -32,38 +33,12 @@ pub struct LaunchPlan {
     pub options: FileOptions,
 }
 
-/// Further members of the JSON object of a `LaunchPlan`, since cluster version 5.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct LaunchInputs {
-    /// What the files must have.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub input_hash: Option<InputHash>,
-}
-
 #[derive(Serialize)]
 struct ExtendedPlan<'a> {
     #[serde(flatten)]
     plan: &'a LaunchPlan,
     #[serde(flatten)]
     inputs: LaunchInputs,
-}
-
-pub(crate) fn read_input_hash(operation: &Operation) -> Option<InputHash> {
-    serde_json::from_str::<LaunchInputs>(&operation.definition.plan).ok()?.input_hash
-}
-
-/// Fails if `running` launches other inputs than those with `input_hash`. It has read its files, so it would not notice a
-/// change, and a second launcher would race it for each id.
-pub(crate) fn refuse_other_inputs(running: &Operation, input_hash: Option<InputHash>) -> Result<()> {
-    if read_input_hash(running).zip(input_hash).is_none_or(|(launched_hash, own_hash)| launched_hash == own_hash) {
-        return Ok(());
-    }
-    Err(RequestError::OperationConflict(format!(
-        "the nodes are launching this job with other inputs for the same ids. Pass the earlier inputs, or first run `meshvm \
-         operation cancel {}`; the programs that are already launched keep their inputs",
-        running.id
-    ))
-    .into())
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,9 +4,9 @@
 use meshvm_protocol::{JobNumber, JobRecord, Launch, Operation, OperationOutcome, OperationState, RequestError};
 
 use super::overlap::Comparison;
+use crate::jobs::input_hash::{read_input_hash, refuse_other_inputs};
 use crate::jobs::inputs::{UrlInputs, create_partition_launches};
 use crate::jobs::partitions::PartitionLister;
-use crate::jobs::run::node_launch::{read_input_hash, refuse_other_inputs};
 use crate::{Client, ClientError, InputHash, JobComparison, Result};
 
 impl Client {
