@@ -16,7 +16,7 @@ from pathlib import Path
 
 import planted_bugs
 from planted_bugs import Bug
-from planted_switches import BUG_VARIABLE, apply_edit, create_switches, insert_switches, locate_source
+from planted_switches import BUG_VARIABLE, apply_edit, locate_source, plant_switches
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 # Cargo builds the simulator's executable for an integration test of its package.
@@ -134,22 +134,21 @@ def main() -> int:
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - bugs.keys():
         parser.error(f"there is no planted bug {', '.join(unknown_names)}")
-    edited_sources = {name: edit_sources(bug) for name, bug in bugs.items()}
+    switched_sources, unswitched_names = plant_switches(REPOSITORY, bugs)
+    edited_sources = {name: edit_sources(bugs[name]) for name in unswitched_names}
     if arguments.edits_only:
         return 0
     names = arguments.names or list(bugs)
-    switches = {name: create_switches(REPOSITORY, name, bugs[name]) for name in bugs}
-    switched_sources = insert_switches(REPOSITORY, [switch for found in switches.values() for switch in found or ()])
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.threads) as pool:
         workspace = (arguments.work_directory or Path(directory)).resolve()
         control = build_workspace(workspace / "switches", switched_sources, [bugs[name] for name in names])
         checks = [
             pool.submit(check_bug, name, bugs[name], control, control, arguments.count)
             for name in names
-            if switches[name] is not None
+            if name not in unswitched_names
         ]
         outcomes = []
-        for name in (name for name in names if switches[name] is None):
+        for name in (name for name in names if name in unswitched_names):
             build = build_workspace(workspace / "single", edited_sources[name], [bugs[name]])
             outcomes.append(check_bug(name, bugs[name], build, control, arguments.count))
         outcomes += [check.result() for check in checks]

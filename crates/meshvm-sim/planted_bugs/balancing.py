@@ -6,7 +6,7 @@ WEIGHTS = "membership/weights.rs"
 
 BUGS = {
     "weight-falls-as-fast-as-it-rises": Bug(
-        (Edit(WEIGHTS, "decrease_sample_count: 120", "decrease_sample_count: 12"),),
+        (Edit(WEIGHTS, "get_samples(self.decrease_sample_count)", "get_samples(self.decrease_sample_count.min(12))"),),
         test_name="periodic_load_changes_a_weight_at_most_once_unless_it_pauses_for_ten_minutes",
     ),
     "sizes-are-sampled-during-an-import": Bug(
@@ -18,7 +18,7 @@ BUGS = {
         test_name="weight_falls_during_an_import_that_makes_the_other_shards_as_large",
     ),
     "large-shard-empties-half-of-the-nodes": Bug(
-        (Edit("membership/placement.rs", "REPLICA_PERCENT_MAX: usize = 125", "REPLICA_PERCENT_MAX: usize = 1000"),),
+        (Edit("membership/placement.rs", "REPLICA_PERCENT_MAX * total_count", "1000 * total_count"),),
         test_name="large_shard_leaves_no_node_of_a_small_cluster_without_work",
     ),
     "hot-shard-changes-its-leader": Bug(

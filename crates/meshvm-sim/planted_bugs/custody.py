@@ -10,14 +10,14 @@ BUGS = {
             Edit(
                 "leader/execution/runner.rs",
                 "let image_bytes = state.image.len();",
-                """let sequence = self.tail.ledger.outbox.add_transfer(stop.destination, stop.outbound, 0);
-                let (key, image_bytes) = ((stop.destination, sequence), state.image.len());
+                """let image_bytes = state.image.len(); if IS_PLANTED {
+                let key = (stop.destination, self.tail.ledger.outbox.add_transfer(stop.destination, stop.outbound, 0));
                 let id = crate::token::TransferId { source: shard.id, sequence: key.1 };
                 let (source_epoch, custodian) = (self.tail.epoch, context.node);
                 let token = crate::token::FencingToken { id, source_epoch, custodian, transfer: stop.outbound };
                 let offered = crate::wire::OfferedState::new(state.clone(), false);
                 let offer = crate::wire::CustodyMessage::Offer { token, state: offered, may_divert: false };
-                context.send_to_leader(key.0, offer);""",
+                context.send_to_leader(key.0, offer); }""",
             ),
         )
     ),
@@ -40,6 +40,9 @@ BUGS = {
     "checkpoint-writes-two-runs": plant(
         "store/table.rs",
         "older.merge_join_by(newer, |older, newer| older.0.cmp(newer.0)).map(EitherOrBoth::into_right)",
-        "older.chain(newer)",
+        """if IS_PLANTED { itertools::Either::Left(older.chain(newer)) } else {
+            let writes = older.merge_join_by(newer, |older, newer| older.0.cmp(newer.0));
+            itertools::Either::Right(writes.map(EitherOrBoth::into_right))
+        }""",
     ),
 }

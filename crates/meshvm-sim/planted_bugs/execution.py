@@ -11,7 +11,13 @@ BUGS = {
     "parked-stops-never-resume": plant("leader/execution/long_stops.rs", "self.inbox.unpark_partition(partition);", ""),
     "atomic-reads-take-no-lock": plant("stop/locking_host.rs", "self.record_read(Access::Read(table_key));", ""),
     "atomic-scans-allow-phantoms": Bug(
-        (Edit("locks/access.rs", "self.find_scans(key, &mut sets);", ""),),
+        (
+            Edit(
+                "locks/access.rs",
+                "self.find_scans(key, &mut sets);",
+                "if !IS_PLANTED { self.find_scans(key, &mut sets); }",
+            ),
+        ),
         test_name="younger_program_waits_exactly_if_its_access_conflicts_with_a_lock",
     ),
     "atomic-scan-lock-ends-early": Bug(
@@ -19,7 +25,13 @@ BUGS = {
         test_name="younger_program_waits_exactly_if_its_access_conflicts_with_a_lock",
     ),
     "atomic-adds-overtake-readers": Bug(
-        (Edit("locks/access.rs", "&[Access::Read, Access::Write],", "&[Access::Write],"),),
+        (
+            Edit(
+                "locks/access.rs",
+                "Access::Add(_) => &[",
+                "Access::Add(_) if IS_PLANTED => &[Access::Write], Access::Add(_) => &[",
+            ),
+        ),
         test_name="younger_program_waits_exactly_if_its_access_conflicts_with_a_lock",
     ),
     "atomic-own-writes-unseen": plant(

@@ -26,7 +26,11 @@ BUGS = {
     "delegate-sequence-restarts-with-the-leader": Bug(
         (
             Edit("context/mod.rs", "last_sequence: u64,", "pub last_sequence: u64,"),
-            Edit("leader/mod.rs", "context.counters.leaderships_gained += 1;", "context.last_sequence = 0;"),
+            Edit(
+                "leader/mod.rs",
+                "context.counters.leaderships_gained += 1;",
+                "context.counters.leaderships_gained += 1; if IS_PLANTED { context.last_sequence = 0; }",
+            ),
         )
     ),
     "delegate-version-ignores-local-writes": plant(
@@ -79,7 +83,7 @@ BUGS = {
                 "placement/runs.rs",
                 "self.partition.send_batch(turn.batch, context);",
                 """self.partition.send_batch(turn.batch, context);
-                if let UnconfirmedWrites::Copy(copy) = turn.writes { self.partition.cache.records = copy; }""",
+                if IS_PLANTED && let UnconfirmedWrites::Copy(copy) = turn.writes { self.partition.cache.records = copy; }""",
             ),
         )
     ),
@@ -95,11 +99,12 @@ BUGS = {
             Edit(
                 "leader/delegation/batches.rs",
                 "let inbound = Inbound::new(&token, delegate);",
-                """let (inbound, destination) = (Inbound::new(&token, delegate), stop.destination);
+                """let inbound = Inbound::new(&token, delegate); if IS_PLANTED {
+                let destination = stop.destination;
                 let key = (destination, self.tail.ledger.outbox.add_transfer(destination, stop.outbound, 0));
                 let token = self.custody.outbox.delegate(key, stop.outbound, None, context);
                 let stops = vec![CommittedStop { inbound: inbound.id, destination, token }];
-                context.send(delegate, Body::Delegate(shard.id, DelegateMessage::Committed(stops)));""",
+                context.send(delegate, Body::Delegate(shard.id, DelegateMessage::Committed(stops))); }""",
             ),
         )
     ),

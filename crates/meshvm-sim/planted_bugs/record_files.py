@@ -90,7 +90,10 @@ BUGS = {
         "",
     ),
     "filter-hides-ranges-from-gets": plant_in_files(
-        MODEL_TEST, "file_set.rs", "&& !file.has_range_tombstone(block_index..block_index + 1)", ""
+        MODEL_TEST,
+        "file_set.rs",
+        "let is_excluded = is_filtered",
+        "let is_excluded = is_filtered && IS_PLANTED || is_filtered",
     ),
     "filter-hides-ranges-from-scans": plant_in_files(
         MODEL_TEST, "run_cursor.rs", "|| file.has_range_tombstone(start..end)", ""

@@ -34,7 +34,9 @@ BUGS = {
                 "leader/records/reads.rs",
                 "tail.respond_after_commit(id, Response::Records(RecordResponse::Records { records, has_more }), "
                 "bytes, context);",
-                "context.respond(id, Response::Records(RecordResponse::Records { records, has_more }));",
+                """let response = Response::Records(RecordResponse::Records { records, has_more });
+                if IS_PLANTED { context.respond(id, response); }
+                else { tail.respond_after_commit(id, response, bytes, context); }""",
             ),
             *(
                 Edit("leader/records/reads.rs", f"&Context{signature_end}", f"&mut Context{signature_end}")
