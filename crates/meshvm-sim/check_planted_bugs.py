@@ -92,7 +92,7 @@ def run_test(build: Build, bug: Bug, bug_name: str | None) -> str | None:
     """Returns the first panic of the bug's test if that fails."""
     binaries = [(directory, path) for directory, path in build.test_binaries if directory.name in bug.test_targets]
     output = "".join(run_with_bug(bug_name, [path, str(bug.test_name)], directory) for directory, path in binaries)
-    if "running 1 test" not in output:
+    if not re.search(r"^running [1-9]", output, re.MULTILINE):
         sys.exit(f"the test {bug.test_name} did not run")
     panic = re.search(r"panicked at .*\n(.*)", output)
     return panic[1][:200] if panic and "test result: FAILED" in output else None

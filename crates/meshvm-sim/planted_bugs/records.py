@@ -40,7 +40,7 @@ BUGS = {
             ),
             *(
                 Edit("leader/records/reads.rs", f"&Context{signature_end}", f"&mut Context{signature_end}")
-                for signature_end in (", ) -> Result<(), Failure>", ", ) -> Result<()>", ") -> Result<()>")
+                for signature_end in (",\n    ) -> Result<(), Failure>", ",\n    ) -> Result<()>", ") -> Result<()>")
             ),
         )
     ),
