@@ -76,8 +76,8 @@ BUGS = {
     "invalid-header-counts-as-intact": plant_in_log(
         "damaged_header_makes_the_tail_uncertain_and_loses_no_record",
         "segment_header.rs",
-        "Self::from_synced_end(segment.start, true)",
-        "Self::from_synced_end(segment.start, false)",
+        "Self { is_uncertain: true, ..spare }",
+        "Self { is_uncertain: false, ..spare }",
     ),
     "zeroed-segment-counts-as-uncertain": plant_in_log(
         "zeroed_segment_is_reported_although_the_replay_starts_after_the_sync_marker",
