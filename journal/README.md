@@ -54,6 +54,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Non-finite floats over HTTP](decisions/http-non-finite-floats.md)
 - [The cost of an idle node](decisions/idle-cost.md)
 - [A fencing token for imports](decisions/import-fencing-token.md)
+- [A child repeats only the imports that it needs, and checks their results](decisions/imports-of-children.md)
 - [Previews: requesting a stop's input while the stop before it commits](decisions/input-previews.md)
 - [The identity of jobs across rollbacks, recoveries and restores](decisions/job-identity.md)
 - [Keepalives](decisions/keepalives.md)
@@ -369,7 +370,13 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B144: a corrupt gzip file stored wrong rows before it failed](bugs/B144-corrupt-gzip-stores-rows.md)
 - [B1440: some plain copies of a dict had no ETag](bugs/B1440-copies-of-dicts-lose-etag.md)
 - [B1441: the iterator of an `OrderedDict` missed a multiple of 8,192 changes](bugs/B1441-ordered-dict-iterator-misses-changes.md)
+- [B1445: a child replayed an import without the configuration that preceded it](bugs/B1445-child-replays-import-before-its-configuration.md)
+- [B1446: children failed in an import that only their parent used](bugs/B1446-child-replays-import-that-only-main-uses.md)
+- [B1447: a child's replay of a top-level read hid a conflict](bugs/B1447-replayed-read-hides-conflict.md)
+- [B1448: a value that was refilled from an equal read conflicted with the program's own write](bugs/B1448-refill-conflicts-with-own-write.md)
+- [B1449: a dict that an `OrderedDict` had refreshed got a false conflict](bugs/B1449-refreshed-ordered-dict-conflicts.md)
 - [B145: data rows above the header were skipped as titles](bugs/B145-csv-data-above-header.md)
+- [B1450: the message of a large exception underflowed the gas reserve](bugs/B1450-exception-message-underflows-gas-reserve.md)
 - [B146: a second header with other columns was stored as data](bugs/B146-csv-second-header.md)
 - [B1460: the uncommitted files of Spark and unfinished uploads were imported](bugs/B1460-uncommitted-files-of-spark.md)
 - [B1461: a truncated listing without a token was taken for a complete one](bugs/B1461-truncated-listing.md)

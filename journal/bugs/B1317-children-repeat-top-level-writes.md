@@ -3,8 +3,8 @@
 - **Found by:** an independent tester.
 - **Symptom:** A top level took a number with `add` and `get`. With three children the counter rose by 4, each had another number, and each printed the top level's output and began at its partition.
 - **Cause:** A top level that hops or prints has no snapshot, so each child executed it with its effects.
-- **Fix:** In VM version 2, `map_parallel` ends with `UnsupportedError` after a top level has written, and so does a top level's write in a child. A child compares a hash of what its top levels have read with its parent's, and discards their output and their partition.
+- **Fix:** In VM version 2, `map_parallel` ends with `UnsupportedError` after the top level of the main file, or a file that it imports, has written, and so does a top level's write in a child. A child compares a hash of what those top levels have read with its parent's, and discards their output and their partition.
 - **Rejected:** Refusing every top level that hops, which would end working programs that read a setting there. Serving a child's reads from a recording, which the parent would have to carry through all its hops.
-- **Other callers of the rule:** A file that a function imports, in the parent or first in a child.
+- **Other callers of the rule:** A file that a function imports, in the parent or first in a child. B1445 and B1447 have the rules for that.
 - **Cost:** In a program that can call `map_parallel`, each data access looks at the call stack, and a top level's reads are hashed. A file that only the children import still prints once in each.
 - **Tests:** `top_level_that_a_child_cannot_repeat_ends_the_program`, `child_has_neither_the_output_nor_the_partition_of_a_top_level` and `children_give_the_result_of_a_loop_or_an_explicit_error`.

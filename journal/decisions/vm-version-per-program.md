@@ -17,10 +17,10 @@ The image's format version names the VM version, so no state grows, and the prev
 ## No change of the compiler
 
 A fix in the compiler's library would be shorter: two lines for `|` of an `OrderedDict`, and a list of imports for children. But it would not reach stored jobs and old clients, and would change the gas of a released case under version 4.
-So the loader finds those instructions in the bytecode (`module/observed.rs`), and gives them two opcodes that leave the inner loop only in version 2. The other opcodes are unchanged.
+So the loader finds those instructions in the bytecode (`module/observed.rs`), and gives them three opcodes that leave the inner loop only in version 2. The other opcodes are unchanged.
 
-The price is that the VM knows five functions of the library by name, which the seeded test of copies checks. The compiler also runs a top level for its snapshot in version 1.
+The price is that the VM knows seven functions of the library by name, which the seeded test of copies checks. The compiler also runs a top level for its snapshot in version 1.
 
 ## Measured
 
-Version 1 has the results and the gas of all cases of `golden/released/vm.txt`. Version 2 differs in 8 of 414, by 4 to 16 gas. A tree that reaches most changed paths uses 42,855 gas in version 1, as on a cluster of the released build.
+Version 1 has the results and the gas of all cases of `golden/released/vm.txt`. Version 2 differs in 28 of 414, by 4 to 649 gas. A tree that reaches most changed paths uses 42,855 gas in version 1, as on a cluster of the released build.

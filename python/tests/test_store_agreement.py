@@ -91,3 +91,45 @@ def main(request):
     result = Store({"p": {"k": 1}}).run(tmp_path / "program.py")
     assert (result.error["type"] if result.error else result.value) == expected
     assert (result.output, result.write_count) == ("once\n", write_count)
+
+
+@pytest.mark.parametrize(
+    ("module", "statements", "child_statements", "expected"),
+    [
+        (
+            "RATE = VALUES.get('rate', 0)",
+            "VALUES['rate'] = 2",
+            "VALUES['rate'] = 2; import rates; return rates.RATE",
+            2,
+        ),
+        ("RATE = VALUES.get('rate', 0)", "VALUES['rate'] = 2", "import rates", "UnsupportedError"),
+        ("RATE = VALUES['rate']", "VALUES['rate'] = 2", "import rates", "UnsupportedError"),
+        ("RATE = VALUES['rate']", "VALUES['rate'] = 2", "return 1", 1),
+        ("VALUES['count'] = len(VALUES)", "VALUES['rate'] = 2", "return 1", "UnsupportedError"),
+        ("hop('p'); put('k', 2)", "pass", "return 1", 1),
+        ("hop('p'); RATE = get('k')", "pass", "import rates; return rates.RATE", 1),
+        ("raise KeyError", "pass", "return 1", 1),
+        ("VALUES['rate'] = 2; raise KeyError", "pass", "return 1", "UnsupportedError"),
+        ("class Rate(dict): pass\nRATES = [Rate(a=object()), {Rate}, len]", "pass", "import rates; return 1", 1),
+    ],
+)
+def test_child_repeats_an_import_of_a_function_as_on_a_cluster(
+    tmp_path: Path, module: str, statements: str, child_statements: str, expected: object
+) -> None:
+    header = "from meshvm import get, hop, map_parallel, put\nfrom settings import VALUES\n"
+    (tmp_path / "settings.py").write_text("VALUES = {}")
+    (tmp_path / "rates.py").write_text(f"{header}print('once')\n{module}")
+    source = f"""{header}
+def visit(item):
+    {child_statements}
+def main(request):
+    {statements}
+    try:
+        import rates
+    except KeyError:
+        pass
+    return map_parallel(visit, [1, 2], return_exceptions=True)[1]
+"""
+    (tmp_path / "program.py").write_text(source)
+    result = Store({"p": {"k": 1}}).run(tmp_path / "program.py")
+    assert (result.error["type"] if result.error else result.value, result.output) == (expected, "once\n")

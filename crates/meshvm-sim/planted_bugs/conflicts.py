@@ -23,7 +23,7 @@ BUGS = {
     "own-write-counts-as-read": plant_in_vm(
         "read_set/partition.rs", "read.is_changed = true;", "read.is_changed = true; read.is_current = true;"
     ),
-    "own-write-hides-change": plant_in_vm(CHECKS, "None if etag.is_some() =>", "None =>"),
+    "own-write-hides-change": plant_in_vm(CHECKS, "None if !etags.is_empty() =>", "None =>"),
     "scan-gets-earlier-writes": plant_in_vm(
         "read_set/own_writes.rs",
         "*number >= sequence_number",

@@ -34,6 +34,13 @@ pub(crate) struct GasReserve {
     interruption: Interruption,
 }
 
+impl GasReserve {
+    pub(crate) fn clear(&self) {
+        self.gas.set(0);
+        self.releasable_gas.set(0);
+    }
+}
+
 impl Heap {
     pub(crate) fn reserve_gas(&mut self, slice_gas: u64, interruption: Interruption) {
         let (interval_gas, run_gas) = match interruption {

@@ -79,10 +79,10 @@ def _check_call(parent: Execution, function: Callable[[Any], Any]) -> None:
         raise RuntimeError(
             "map_parallel() cannot be called at the top level, which each child runs again; call it from main"
         )
-    if parent.has_top_level_write:
+    if parent.unrepeatable_effect is not None:
         parent.refuse(
-            "map_parallel() cannot be called after a top level has written a record, because each child runs that "
-            "top level again; move the write into main"
+            f"map_parallel() cannot be called after {parent.unrepeatable_effect}, because each child runs that "
+            "top level again; move that into main"
         )
     if find_definition(function) is None:
         raise TypeError(
@@ -106,7 +106,7 @@ def _run_child(
     try:
         assert parent.load_function is not None
         with parent.load_function(function) as child_function:
-            child.load_function = parent.load_function
+            child.load_function, child.has_called_entry = parent.load_function, True
             text = encode_value(child_function(json.loads(item_text)))
         return child, json.loads(text), measure_document(text, RESULT_BYTES_MAX)
     except (Exception, SystemExit, GeneratorExit, HopsExhausted, UnsupportedError) as exception:

@@ -54,6 +54,18 @@ def is_at_top_level() -> bool:
 
 
 @dataclass
+class ImportedFile:
+    """What the top level of a file has done when a function imported it."""
+
+    names: set[str]
+    """The names that its code uses."""
+    own_globals: dict[tuple[str, str], list[object]] = field(default_factory=dict)
+    changes: dict[tuple[str, str], list[object] | None] = field(default_factory=dict)
+    """The globals of other files that it has changed."""
+    has_hopped: bool = False
+
+
+@dataclass
 class Execution:
     """The state of one program that runs in memory."""
 
@@ -76,10 +88,15 @@ class Execution:
     """Gives a child its function, with fresh globals if the program is a file. `None` while a top level runs."""
     fatal_error: BaseException | None = None
     """An error other than `exhaustion` that no `except` can catch."""
-    imports: list[str] = field(default_factory=list)
-    """The program's modules, in the order in which their imports have begun."""
+    has_called_entry: bool = False
+    """Whether the top level of the main file has ended."""
+    imports: dict[str, ImportedFile] = field(default_factory=dict)
+    """The modules that functions have imported, also in an ancestor, in the order in which their imports have begun."""
+    import_depth: int = 0
+    """The number of those imports that are running."""
     top_level_reads: list[tuple[str, str | None]] = field(default_factory=list)
-    has_top_level_write: bool = False
+    unrepeatable_effect: str | None = None
+    """What a top level has done that a child needs, and cannot repeat."""
 
     def refuse(self, message: str) -> NoReturn:
         self.fatal_error = UnsupportedError(message)
@@ -109,7 +126,8 @@ class Execution:
                 self.refuse(
                     "a top level cannot write a record in a child of map_parallel(); move the write into a function"
                 )
-            self.has_top_level_write = True
+            if not self.has_called_entry:
+                self.unrepeatable_effect = "a top level has written a record"
         byte_count = sum(len(key.encode()) + size + WRITE_OVERHEAD_BYTES for key, size in value_sizes.items())
         if self.written_bytes + byte_count > STOP_WRITE_BYTES_MAX:
             raise ValueError(f"the writes of one stop exceed the limit of {STOP_WRITE_BYTES_MAX} bytes")
@@ -126,7 +144,7 @@ class Execution:
 
     def read_record(self, key: str) -> Any:
         text = self.get_records().get(key)
-        if is_at_top_level():
+        if not self.has_called_entry:
             self.top_level_reads.append((key, text))
         return json.loads(text or "null")
 

@@ -21,6 +21,7 @@ from typing import Any
 
 from meshvm._children import find_definition
 from meshvm._document import measure_document
+from meshvm._imports import MAIN_MODULE_NAME, ImportObserver, select_imports
 from meshvm._program import (
     ATOMIC_ATTRIBUTE,
     RESULT_BYTES_MAX,
@@ -40,7 +41,6 @@ DEFAULT_MAX_HOPS = 10_000
 BUILTINS = {"ConflictError": ConflictError}
 """What the VM defines without an import, and CPython does not."""
 NO_DATA_ACCESS_MESSAGE = "combine() has no data access, so it cannot call hop() or map_parallel()"
-MAIN_MODULE_NAME = "<run_path>"
 PRELOADED_MODULES = "__future__ __main__ abc collections datetime decimal hashlib itertools json math meshvm re typing"
 """The modules that no file of a program hides."""
 
@@ -122,6 +122,7 @@ class Store:
                     namespace.update(runpy.run_path(os.fspath(program), BUILTINS, MAIN_MODULE_NAME))
                 main = program if callable(program) else namespace[name]
                 execution.load_function = nullcontext if callable(program) else partial(_reload_function, program)
+                execution.has_called_entry = True
                 execution.is_atomic = hasattr(main, ATOMIC_ATTRIBUTE)
                 if execution.is_atomic:
                     backup = {partition: dict(records) for partition, records in self._partitions.items()}
@@ -158,16 +159,17 @@ class Store:
 
 @contextmanager
 def _reload_function(program: str | os.PathLike[str], function: Callable[[Any], Any]) -> Iterator[Callable[[Any], Any]]:
-    """Run the top levels that the parent has run again for a child, and yield the new definition of `function`."""
+    """Replay the top levels for a child, and yield the new definition of `function`."""
     definition = find_definition(function)
     assert definition is not None
     parent_module, child = sys.modules[MAIN_MODULE_NAME], current_execution.get()
-    imports, expected_reads = [name for name in child.imports if name in sys.modules], child.top_level_reads
+    imports, expected_reads = select_imports(child.imports, function, definition[0]), child.top_level_reads
     child.top_level_reads = []
     try:
         with _isolate_modules(Path(program).resolve()) as namespace:
             with redirect_stdout(io.StringIO()):
                 namespace.update(runpy.run_path(os.fspath(program), BUILTINS, MAIN_MODULE_NAME))
+                child.has_called_entry = True
                 for name in imports:
                     importlib.import_module(name)
             if child.top_level_reads != expected_reads:
@@ -179,18 +181,6 @@ def _reload_function(program: str | os.PathLike[str], function: Callable[[Any], 
             yield getattr(importlib.import_module(definition[0]), definition[1])
     finally:
         sys.modules[MAIN_MODULE_NAME] = parent_module
-
-
-class _ImportRecorder:
-    """A finder that finds nothing, and adds the modules within `packages` to the imports of the current program."""
-
-    def __init__(self, packages: set[str]) -> None:
-        self._packages = packages
-
-    def find_spec(self, name: str, path: object = None, target: object = None, /) -> None:
-        execution = current_execution.get(None)
-        if execution is not None and name.partition(".")[0] in self._packages and name not in execution.imports:
-            execution.imports.append(name)
 
 
 @contextmanager
@@ -219,7 +209,7 @@ def _isolate_modules(program_path: Path | None) -> Iterator[dict[str, Any]]:
 
     callers_modules = remove_own_modules()
     sys.path.insert(0, str(directory))
-    sys.meta_path.insert(0, recorder := _ImportRecorder(packages))
+    sys.meta_path.insert(0, observer := ImportObserver(str(directory), packages))
     main_module = sys.modules[MAIN_MODULE_NAME] = ModuleType(MAIN_MODULE_NAME)
     try:
         yield vars(main_module)
@@ -227,7 +217,7 @@ def _isolate_modules(program_path: Path | None) -> Iterator[dict[str, Any]]:
         remove_own_modules()
         sys.modules.pop(MAIN_MODULE_NAME, None)
         sys.path.remove(str(directory))
-        sys.meta_path.remove(recorder)
+        sys.meta_path.remove(observer)
         sys.modules.update(callers_modules)
 
 

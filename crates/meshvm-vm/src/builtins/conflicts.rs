@@ -2,6 +2,8 @@
 //!
 //! They are ordinary reads through the [`Host`], so locks, caches and the validation of long stops cover them.
 
+use smallvec::SmallVec;
+
 use super::data::ACCESS_GAS;
 use crate::fault::{Fault, Result, exception, new_corruption_error};
 use crate::heap::Heap;
@@ -29,10 +31,10 @@ pub(super) fn prepare_write(
     write: Write,
 ) -> Result<Option<u64>> {
     let new_error = |problem: &str| new_conflict_error(partition, key, problem);
-    let etag = if let Write::Put(value) = write { heap.find_etag(value, key)? } else { None };
-    if let Some(etag) = etag.filter(|etag| heap.is_from_earlier_stop(*etag)) {
-        let etag = heap.read_etag(etag)?;
-        match read_document(heap, host, key, |document| etag.has_content(document))? {
+    let etags = if let Write::Put(value) = write { heap.find_etags(value, key)? } else { Default::default() };
+    if !etags.is_empty() && etags.iter().all(|etag| heap.is_from_earlier_stop(*etag)) {
+        let hashes = etags.iter().map(|etag| heap.read_etag(*etag)).collect::<Result<SmallVec<[_; 2]>>>()?;
+        match read_document(heap, host, key, |document| hashes.iter().any(|etag| etag.has_content(document)))? {
             Some(true) => {}
             is_equal => return Err(new_error(describe_change(is_equal.is_some()))),
         }
@@ -43,7 +45,7 @@ pub(super) fn prepare_write(
     let read_digest =
         |host: &mut dyn Host| read_document(heap, host, key, |document| compute_digest(key.as_bytes(), document));
     // An ETag that has passed, or that this stop has made, shows that the program knows the stored record.
-    let is_checked_put = matches!(write, Write::Put(_)) && etag.is_none();
+    let is_checked_put = matches!(write, Write::Put(_)) && etags.is_empty();
     let is_delete = matches!(write, Write::Delete);
     let reads = read_set.load_partition(heap)?;
     let is_evicted = reads.is_evicted;
@@ -80,7 +82,7 @@ pub(super) fn prepare_write(
         None if digest != read.digest && (is_checked_put || (is_delete && stored.is_some())) => {
             return Err(new_error(describe_change(stored.is_some())));
         }
-        None if etag.is_some() => read.digest = digest,
+        None if !etags.is_empty() => read.digest = digest,
         _ => {}
     }
     if let Some(floor) = read.get_concurrency_floor().filter(|_| checks_scans) {

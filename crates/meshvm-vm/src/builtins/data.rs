@@ -54,6 +54,8 @@ pub(crate) struct Stop {
     /// The length of what all stops printed, before truncation.
     pub output_bytes: usize,
     pub read_set: ReadSet,
+    /// Set during a call that an ancestor has made already, which adds nothing to `output` and `read_set`.
+    pub is_repetition: bool,
     key_buffer: String,
     field_buffer: String,
     document_buffer: Vec<u8>,
@@ -138,7 +140,7 @@ fn get_key<'a>(heap: &'a Heap, parameter: &str, key: Value) -> Result<&'a str> {
 }
 
 fn get_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value) -> Result<Value> {
-    if !heap.symbols.has_read_set {
+    if !heap.symbols.has_read_set || stop.is_repetition {
         return Ok(read_record(heap, stop, host, key)?.unwrap_or(Value::NONE));
     }
     let mut digest = 0;
@@ -204,7 +206,7 @@ fn scan_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, arguments
         let mut visitor = RecordVisitor::new(heap, records, limit, end_before.as_deref());
         host.scan(&stop.key_buffer, start_after.as_deref(), &mut visitor);
         let digest = visitor.finish()?;
-        if heap.symbols.has_read_set {
+        if heap.symbols.has_read_set && !stop.is_repetition {
             heap.charge(DIGEST_GAS * records.len())?;
             let last_key = records.get(limit - 1).map(|pair| heap.get_bytes(heap.read_fields::<1>(*pair)?[0]));
             let range =
@@ -378,6 +380,8 @@ fn print_values(
     }
     text.push_str(&end);
     heap.charge(20 + text.len() / 4)?;
-    stop.append_output(&text);
+    if !stop.is_repetition {
+        stop.append_output(&text);
+    }
     Ok(Value::NONE)
 }

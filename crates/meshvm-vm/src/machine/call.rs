@@ -76,8 +76,13 @@ impl Interpreter {
                 Instruction::Yield { source } => return self.yield_item(module, read(source)).map(|()| Flow::Continue),
                 Instruction::Return { source } => {
                     let result = read(source);
-                    if module.functions[frame.function].operations[frame.address].opcode == Opcode::ReturnCopy {
-                        self.merge_parameter_etags(module, result)?;
+                    match module.functions[frame.function].operations[frame.address].opcode {
+                        Opcode::ReturnCopy => self.merge_parameter_etags(module, result)?,
+                        Opcode::ReturnObserved if frame.function < module.top_level_count => {
+                            self.end_import(module, false)?
+                        }
+                        Opcode::ReturnObserved => self.merge_updated_etags()?,
+                        _ => {}
                     }
                     return self.return_from_function(module, result);
                 }

@@ -466,7 +466,8 @@ impl Interpreter {
                     {
                         exit!(Ok(Exit::Control))
                     }
-                    Opcode::Return | Opcode::ReturnCopy => {
+                    Opcode::ReturnObserved if heap.vm_version >= 2 => exit!(Ok(Exit::Control)),
+                    Opcode::Return | Opcode::ReturnCopy | Opcode::ReturnObserved => {
                         let result = right!();
                         frame = *require!(frames.get(frames.len().wrapping_sub(2)));
                         frames.pop();

@@ -126,7 +126,7 @@ impl Machine {
         }
         frames.clear();
         stop.output.clear();
-        (stop.child_output_bytes, stop.is_output_saved) = (0, false);
+        (stop.child_output_bytes, stop.is_output_saved, stop.is_repetition) = (0, false, false);
         stop.read_set.clear();
         (stop.written_bytes, stop.written_name_bytes) = (0, 0);
         self.interpreter.packer.reset();

@@ -127,7 +127,7 @@ impl Interpreter {
 
     fn describe_exception(&mut self, exception: Value) -> String {
         self.heap.gas_remaining.set(MESSAGE_GAS);
-        self.heap.gas_reserve.gas.set(0);
+        self.heap.gas_reserve.clear();
         let mut message = String::new();
         // In a module with classes, the entry point has called `__str__` already.
         let recorded = self.heap.new_str("<message>").and_then(|name| self.heap.find_own_attribute(exception, name));

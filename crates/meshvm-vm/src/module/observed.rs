@@ -3,9 +3,10 @@
 //! The loader finds them by their functions' names, so stored modules and those of an earlier client need no change. Each
 //! has an opcode of its own, which leaves the inner loop only in version 2.
 
+use super::files::get_assigned_global;
 use super::specialize::Opcode;
 use super::{Function, QualifiedName};
-use crate::bytecode::{self, Instruction};
+use crate::bytecode;
 
 /// The name of the function that runs the top level of a file.
 pub(crate) const TOP_LEVEL_NAME: &str = "<module>";
@@ -40,28 +41,34 @@ pub(super) fn find_entry_caller(functions: &[Function]) -> Option<usize> {
     functions.iter().position(|function| function.code.name == ENTRY_CALLER_NAME && function.code.is_in_library())
 }
 
-/// Selects [`Opcode::StoreImportFlag`]. The first global that the top level of an imported file assigns is its flag.
-pub(super) fn select_import_flags(top_levels: &mut [Function]) {
-    let get_global = |instruction: &Instruction| match *instruction {
-        Instruction::StoreGlobal { global, .. } => Some(global),
-        _ => None,
-    };
-    for Function { code, operations, .. } in top_levels.iter_mut().skip(1) {
-        let flag = code.instructions.iter().find_map(get_global);
+/// Selects [`Opcode::StoreImportFlag`] and [`Opcode::ReturnObserved`] in the top levels that have one of `flags`.
+pub(super) fn select_import_operations(functions: &mut [Function], flags: &[Option<usize>]) {
+    for (Function { code, operations, .. }, flag) in functions.iter_mut().zip(flags).filter(|(_, flag)| flag.is_some())
+    {
         for (instruction, operation) in code.instructions.iter().zip(operations) {
-            if operation.opcode == Opcode::StoreGlobal && get_global(instruction) == flag {
-                operation.opcode = Opcode::StoreImportFlag;
+            match operation.opcode {
+                Opcode::StoreGlobal if get_assigned_global(instruction) == *flag => {
+                    operation.opcode = Opcode::StoreImportFlag
+                }
+                Opcode::Return => operation.opcode = Opcode::ReturnObserved,
+                _ => {}
             }
         }
     }
 }
 
-/// Selects [`Opcode::ReturnCopy`].
+/// Selects [`Opcode::ReturnCopy`], and [`Opcode::ReturnObserved`] in the library's `update_dict(target, source, **entries)`.
 pub(super) fn select_copy_returns(functions: &mut [Function]) {
-    let copying_functions = functions.iter_mut().filter(|function| !function.code.list_copied_parameters().is_empty());
-    for operation in copying_functions.flat_map(|function| &mut function.operations) {
-        if operation.opcode == Opcode::Return {
-            operation.opcode = Opcode::ReturnCopy;
+    for Function { code, operations, .. } in functions {
+        let opcode = if code.name == "update_dict" && code.is_in_library() && code.register_count >= 3 {
+            Opcode::ReturnObserved
+        } else if !code.list_copied_parameters().is_empty() {
+            Opcode::ReturnCopy
+        } else {
+            continue;
+        };
+        for operation in operations.iter_mut().filter(|operation| operation.opcode == Opcode::Return) {
+            operation.opcode = opcode;
         }
     }
 }

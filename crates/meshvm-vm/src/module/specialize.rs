@@ -117,6 +117,8 @@ pub(crate) enum Opcode {
     Return,
     /// A `Return` of a library function whose result may be a plain copy of its parameters.
     ReturnCopy,
+    /// The `Return` of an imported file's top level or of `update_dict`, which leaves the inner loop from VM version 2 on.
+    ReturnObserved,
     Yield,
     /// A call that always leaves the inner loop.
     Control,

@@ -4,6 +4,10 @@
 //! An ETag starts as a `RecordSource`, which refers to bytes that the read has copied anyway, and the collector replaces
 //! that with an `ETag` if the value survives. An `ETag` among the old objects therefore belongs to an earlier stop.
 //!
+//! A *weak* ETag marks a dict that the library has filled from a record one key at a time, such as `OrderedDict(record)`. That
+//! is no plain copy, so by itself it is not checked. Beside an ETag of the same location, it is a second version that `put`
+//! accepts, because the entries may come from either.
+//!
 //! The third field of a dict or list holds zero, its index, one ETag, or a `Storage` of `[index or zero, ETags..]`. The
 //! index is a hash index, or the tuple of the keys of a packed dict. That `Storage` can end with an iteration token, which
 //! [`Heap::open_iteration_token`] explains.
@@ -14,7 +18,7 @@ use twox_hash::XxHash3_64;
 
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES};
-use crate::value::{Kind, Value};
+use crate::value::{Kind, Span, Value};
 
 const METADATA_FIELD: usize = 2;
 /// A dict that is merged from more records keeps the ETags of the first ones and of the last.
@@ -34,6 +38,15 @@ impl ETag {
     pub(crate) fn has_content(self, document: &[u8]) -> bool {
         self.content_hash == XxHash3_64::oneshot(document)
     }
+}
+
+/// The bytes of an ETag are no text, so the flag `is_known_ascii` of its span marks a weak one.
+fn is_weak(etag: Value) -> bool {
+    etag.to_span().is_known_ascii
+}
+
+fn make_weak(etag: Value) -> Value {
+    Value::from_span(etag.kind(), Span { is_known_ascii: true, ..etag.to_span() })
 }
 
 impl Heap {
@@ -158,9 +171,13 @@ impl Heap {
         self.charge_bytes(key.len()).map(|()| self.hash_location(key))
     }
 
-    /// The index in `etags` of the one with `location_hash`.
+    /// The index in `etags` of the one with `location_hash` that is not weak.
     fn find_location(&self, etags: &[Value], location_hash: u64) -> Result<Option<usize>> {
-        for (index, etag) in etags.iter().enumerate() {
+        self.find_index(etags, location_hash, false)
+    }
+
+    fn find_index(&self, etags: &[Value], location_hash: u64, expects_weak: bool) -> Result<Option<usize>> {
+        for (index, etag) in etags.iter().enumerate().filter(|(_, etag)| is_weak(**etag) == expects_weak) {
             if self.read_location_hash(*etag)? == location_hash {
                 return Ok(Some(index));
             }
@@ -171,18 +188,38 @@ impl Heap {
     /// Adds the ETags of `source` to `dict`, which has received its entries. Of two ETags with the same location,
     /// that of `source` remains, as its entries do.
     pub(crate) fn merge_etags(&mut self, dict: Value, source: Value) -> Result<()> {
-        let added_etags = self.get_etags(source)?;
+        self.add_etags(dict, self.get_etags(source)?)
+    }
+
+    /// Like [`Self::merge_dict_etags`], but `destination` gets weak ETags.
+    pub(crate) fn merge_weak_etags(&mut self, destination: Value, source: Value) -> Result<()> {
+        let [destination, source] = [destination, source].map(|value| self.unwrap_instance(value));
+        if !destination.has_tag(Kind::Dict) || !matches!(source.kind(), Kind::Dict | Kind::DictItems) {
+            return Ok(());
+        }
+        self.add_etags(destination, self.get_etags(source)?.into_iter().map(make_weak).collect())
+    }
+
+    fn add_etags(&mut self, dict: Value, mut added_etags: ETags) -> Result<()> {
         if added_etags.is_empty() {
             return Ok(());
         }
         let mut etags = self.get_etags(dict)?;
-        if etags.is_empty() {
+        if etags.is_empty() && !added_etags.iter().copied().any(is_weak) {
             return self.set_etags(dict, &added_etags);
         }
+        added_etags.sort_by_key(|etag| is_weak(*etag));
         for added in added_etags {
-            if let Some(index) = self.find_location(&etags, self.read_location_hash(added)?)? {
+            let location_hash = self.read_location_hash(added)?;
+            if let Some(index) = self.find_index(&etags, location_hash, true)? {
+                etags.remove(index);
+            }
+            if is_weak(added) {
+                etags.extend((etags.len() < ETAG_COUNT_MAX).then_some(added));
+            } else if let Some(index) = self.find_location(&etags, location_hash)? {
                 etags[index] = added;
             } else {
+                etags.sort_by_key(|etag| is_weak(*etag));
                 etags.truncate(ETAG_COUNT_MAX - 1);
                 etags.push(added);
             }
@@ -198,20 +235,24 @@ impl Heap {
     }
 
     /// Follows the replacement of the content of `container` with that of `source`. It is then no plain copy of a record
-    /// of which both came from different versions.
+    /// of which both came from different versions. Of two reads of one version, that of the current stop counts.
     pub(crate) fn remove_replaced_etags(&mut self, container: Value, source: Value) -> Result<()> {
         let mut etags = self.get_etags(container)?;
         if etags.is_empty() {
             return Ok(());
         }
-        for replacement in self.get_etags(source)? {
-            if let Some(index) = self.find_location(&etags, self.read_location_hash(replacement)?)?
-                && (self.vm_version == 1 || !self.have_same_content(etags[index], replacement)?)
-            {
+        let (weak_etags, replacements): (ETags, ETags) =
+            self.get_etags(source)?.into_iter().partition(|etag| is_weak(*etag));
+        for replacement in replacements {
+            let Some(index) = self.find_location(&etags, self.read_location_hash(replacement)?)? else { continue };
+            if self.vm_version == 1 || !self.have_same_content(etags[index], replacement)? {
                 etags.remove(index);
+            } else if !self.is_from_earlier_stop(replacement) {
+                etags[index] = replacement;
             }
         }
-        self.set_etags(container, &etags)
+        self.set_etags(container, &etags)?;
+        if container.has_tag(Kind::Dict) { self.add_etags(container, weak_etags) } else { Ok(()) }
     }
 
     fn have_same_content(&self, first: Value, second: Value) -> Result<bool> {
@@ -239,13 +280,15 @@ impl Heap {
         etag.to_span().offset < self.stop_start * WORD_BYTES
     }
 
-    /// The ETag that `value` has for `key` of the current partition.
-    pub(crate) fn find_etag(&self, value: Value, key: &str) -> Result<Option<Value>> {
+    /// The ETag that `value` has for `key` of the current partition, followed by a weak one. Without the first, it is empty.
+    pub(crate) fn find_etags(&self, value: Value, key: &str) -> Result<ETags> {
         let etags = self.get_etags(value)?;
         if etags.is_empty() {
-            return Ok(None);
+            return Ok(etags);
         }
-        Ok(self.find_location(&etags, self.hash_location(key.as_bytes()))?.map(|index| etags[index]))
+        let location_hash = self.hash_location(key.as_bytes());
+        let Some(index) = self.find_location(&etags, location_hash)? else { return Ok(ETags::new()) };
+        Ok([index].into_iter().chain(self.find_index(&etags, location_hash, true)?).map(|index| etags[index]).collect())
     }
 
     /// Records that `value` has been written to `key` as `document`, if it came from that record.
@@ -257,6 +300,9 @@ impl Heap {
         let Some(index) = self.find_location(&etags, self.hash_location(key.as_bytes()))? else { return Ok(()) };
         let etag = self.compute_etag(key.as_bytes(), document);
         etags[index] = Value::from_span(Kind::ETag, self.new_span(bytemuck::bytes_of(&etag))?);
+        if let Some(index) = self.find_index(&etags, etag.location_hash, true)? {
+            etags.remove(index);
+        }
         self.set_etags(self.unwrap_instance(value), &etags)
     }
 }

@@ -170,3 +170,14 @@ fn write_limit_of_an_atomic_program_does_not_depend_on_the_ints_of_a_record() {
     });
     assert_eq!(statuses[0], statuses[1], "the ints decide whether the stop exceeds its limit");
 }
+
+#[test]
+fn message_of_a_large_exception_does_not_depend_on_the_gas_reserve() {
+    let mut runner = Runner::new("def main(request):\n    raise ValueError(['x' * 1000] * 10_000)");
+    let expected = runner.run("null");
+    runner.start("null");
+    let interruption = meshvm_vm::Interruption::Flag(Default::default());
+    let step = runner.machine.run_until_interrupted(&mut std::collections::BTreeMap::new(), 1000, interruption);
+    let Some(meshvm_vm::Step::Finished(actual)) = step else { panic!("the program must end") };
+    assert_eq!(actual.error, expected.error);
+}

@@ -477,15 +477,120 @@ fn top_level_that_a_child_cannot_repeat_ends_the_program() {
         assert!(message.starts_with("UnsupportedError: ") && message.contains(expected), "{top_level}: {message}");
         assert_eq!(outcome.usage.write_count, write_count, "{top_level}");
     }
-    let header = "from meshvm import add, get, hop\n";
+    let header = "from meshvm import add, get, hop\nfrom settings import VALUES\n";
     for (statements, module, expected) in [
         ("pass", "hop('a'); add('k', 'n', 1)", "the top level of rates.py cannot write a record in a child"),
-        ("try: import rates\n except KeyError: pass", "raise KeyError", "rates.py has raised an exception"),
-        ("from meshvm import hop; hop('a'); import rates", "get('k')", "RuntimeError: child 0 of 2: data access"),
+        ("import rates", "hop('a'); add('k', 'n', 1)", "the top level of rates.py cannot write a record in a child"),
+        (
+            "try: import rates\n except KeyError: pass",
+            "VALUES[1] = 1; raise KeyError",
+            "rates.py has changed another file and",
+        ),
+        (
+            "from meshvm import hop; hop('a'); import rates",
+            "get('k')",
+            "rates.py has raised an exception in this child",
+        ),
+        (
+            "from settings import VALUES; VALUES[1] = 1; import rates",
+            "COUNT = len(VALUES)",
+            "has computed other globals",
+        ),
+        (
+            "from settings import VALUES; VALUES[1] = 1; import rates",
+            "VALUES[2] = len(VALUES)",
+            "has left other values",
+        ),
     ] {
         let body = format!("{statements}\n {call}\ndef f(item): import rates");
-        let message = evaluate_with_modules(&body, &[("rates.py", &format!("{header}{module}"))]);
+        let message =
+            evaluate_with_modules(&body, &[("rates.py", &format!("{header}{module}")), ("settings.py", "VALUES = {}")]);
         assert!(message.contains(expected), "{module}: {message}");
+    }
+}
+
+#[test]
+fn child_does_not_run_an_import_that_only_its_parent_uses() {
+    for module in ["TITLE = VALUES['title']", "hop('a'); add('k', 'n', 1)", "raise KeyError", "get('k')"] {
+        let body = "from settings import VALUES; from meshvm import hop
+ VALUES['title'] = 1; hop('a')
+ try: import report
+ except KeyError: pass
+ return map_parallel(f, [1, 2])
+def f(item): return 2 * item";
+        let module = format!("from meshvm import add, get, hop\nfrom settings import VALUES\n{module}");
+        assert_eq!(
+            evaluate_with_modules(body, &[("report.py", &module), ("settings.py", "VALUES = {}")]),
+            "[2,4]",
+            "{module}"
+        );
+    }
+}
+
+#[test]
+fn import_of_a_child_may_name_an_object_that_a_function_has_changed() {
+    let body = "from settings import VALUES; VALUES[1] = 1; import rates; return map_parallel(f, [1])
+def f(item): import rates; return rates.RATE";
+    let modules = [("rates.py", "from settings import VALUES\nRATE = VALUES[0]"), ("settings.py", "VALUES = {0: 5}")];
+    assert_eq!(evaluate_with_modules(body, &modules), "[5]");
+}
+
+#[test]
+fn import_of_a_child_has_the_digest_of_its_parent_for_all_types() {
+    let module = "
+import collections, dataclasses, datetime, decimal, enum, functools, json, re
+from meshvm import get, hop, put
+from settings import Base
+class Color(enum.Enum):
+    RED = 1
+@dataclasses.dataclass
+class Rate(Base):
+    cents: int = 1
+@functools.cache
+def double(number): return 2 * number
+Point = collections.namedtuple('Point', 'x y')
+VALUES = [re.compile('a+'), decimal.Decimal('1.5'), datetime.date(2020, 1, 1), {Color.RED: Rate()}, double(2), Point(1, 2)]
+VALUES += [collections.OrderedDict(a=1), collections.deque([1]), {1, 'a'}, iter([1]), (x for x in 'ab'), 2**70, 1e300, object()]
+VALUES += [json.loads('{\"a\": [1, {}]}'), KeyError(1), functools.partial(double, 1), lambda: VALUES, range(3), {'a': 1}.items()]
+";
+    for suffix in ["", "hop('a'); hop('b')"] {
+        let body = "from meshvm import hop
+ hop('a'); garbage = [[str(index)] for index in range(30_000)]
+ import rates
+ return map_parallel(f, [1])
+def f(item):
+ import rates
+ return len(rates.VALUES)";
+        let modules = [("rates.py", &*format!("{module}{suffix}")), ("settings.py", "class Base: pass")];
+        assert_eq!(evaluate_with_modules(body, &modules), "[20]", "{suffix}");
+    }
+}
+
+#[test]
+fn replayed_read_hides_no_conflict() {
+    for read in ["get('k')", "scan()"] {
+        let source = format!(
+            "from meshvm import get, hop, map_parallel, put, scan
+hop('a'); INITIAL = {read}
+def identity(item): return item
+def main(request):
+    hop('insert'); hop('a'); count = get('k')
+    hop('delete'); hop('a'); map_parallel(identity, [1])
+    put('k', count + 1)"
+        );
+        let mut runner = Runner::new(&source);
+        runner.start("null");
+        let Runner { machine, module, budget, .. } = &mut runner;
+        let mut records = BTreeMap::new();
+        let outcome = machine.run_tree(module, *budget, &mut |machine, partition| {
+            match partition {
+                "insert" => drop(records.insert("k".to_owned(), parse_json("15").to_vec())),
+                "delete" => records.clear(),
+                _ => {}
+            }
+            Ok::<_, meshvm_vm::StateError>(machine.run(&mut records, u64::MAX))
+        });
+        assert!(format_result(&outcome.unwrap()).starts_with("ConflictError"), "{read}");
     }
 }
 

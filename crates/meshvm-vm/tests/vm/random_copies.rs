@@ -11,7 +11,7 @@ use crate::support::{Runner, format_result, get_seed_count};
 const IMPORTS: &str = "from meshvm import ConflictError, get, get_many, hop, put, scan\n";
 /// With these, most operations run in the class runtime.
 const CLASSES: &str = "
-import bisect, copy, heapq, operator
+import bisect, copy, functools, heapq, operator
 from collections import Counter, OrderedDict, defaultdict
 class Account(dict):
     pass
@@ -138,6 +138,12 @@ const CLASS_DICT_STEPS: &[&str] = &[
     "value = value | Account(count=1)",
     "value = Account(count=1) | value",
     "value = {} | Account(value)",
+    "value = value | OrderedDict(value)",
+    "other = OrderedDict(value); hop('a'); value.update(other)",
+    "value['count'] = 1; value = functools.partial(dict, **value)()",
+    "value = functools.partial(dict, count=1)(**value)",
+    "value = defaultdict(int, **value)",
+    "value = dict(Account(**value))",
     "value = dict(**(value | OrderedDict()))",
     "value = copy.copy(value | OrderedDict())",
     "value = copy.deepcopy(OrderedDict() | value)",
@@ -149,10 +155,91 @@ const CLASS_DICT_STEPS: &[&str] = &[
     "value = {(key := Rank(0)): 1} | value; del value[key]",
 ];
 
+/// A value of an earlier stop gets the content of the current record, and the stop writes the key twice.
+const REFRESH_MAIN: &str = "
+def main(request):
+    initial, step_indexes, refresh_index, has_changed = request
+    hop('a')
+    put('key', initial)
+    value = get('key')
+    for index in step_indexes:
+        value = (STEPS)[index](value)
+    if has_changed:
+        put('key', initial + [1] if isinstance(initial, list) else {**initial, 'size': 1})
+    hop('a')
+    value = (REFRESHES)[refresh_index](value, get('key'))
+    for _ in range(2):
+        put('key', value + [1] if isinstance(value, list) else value | {'count': 1})
+    return 'written'
+";
+const LIST_REFRESHES: &[&str] = &[
+    "value[:] = fresh",
+    "value[:] = sorted(fresh)",
+    "value.clear(); value.extend(fresh)",
+    "del value[:]; value += fresh",
+    "value = fresh + value",
+];
+const DICT_REFRESHES: &[&str] = &[
+    "value.update(fresh)",
+    "value.update(**fresh)",
+    "value.update(fresh.items())",
+    "value |= fresh",
+    "value = value | fresh",
+    "value = {**value, **fresh}",
+    "value = dict(value, **fresh)",
+    "value = value | OrderedDict(fresh)",
+    "value = value | OrderedDict(**fresh)",
+    "value = value | defaultdict(int, **fresh)",
+    "value = value | Account(fresh)",
+    "value = {**value, **OrderedDict(fresh)}",
+    "value.update(OrderedDict(fresh))",
+    "value.update(OrderedDict(fresh).items())",
+    "value |= OrderedDict(fresh)",
+    "value = OrderedDict(value); value.update(fresh)",
+    "value = OrderedDict(value)\n    for key in fresh: value[key] = fresh[key]",
+];
+
+/// Returns the definitions of one function for each of `bodies`, and the tuple of those functions.
+fn define_functions(prefix: &str, parameters: &str, bodies: &[&str]) -> (String, String) {
+    let define = |(index, body)| format!("def {prefix}_{index}({parameters}):\n    {body}\n    return value\n");
+    (
+        bodies.iter().enumerate().map(define).collect(),
+        (0..bodies.len()).map(|index| format!("{prefix}_{index}, ")).collect(),
+    )
+}
+
+fn check_refreshes(initial: &str, steps: &[&str], refreshes: &[&str]) {
+    let (step_definitions, step_names) = define_functions("run_step", "value", steps);
+    let (refresh_definitions, refresh_names) = define_functions("refresh", "value, fresh", refreshes);
+    let main = REFRESH_MAIN.replace("STEPS", &step_names).replace("REFRESHES", &refresh_names);
+    let mut runner = Runner::new(&format!("{IMPORTS}{CLASSES}{step_definitions}{refresh_definitions}{main}"));
+    let mut failures = Vec::new();
+    for seed in 0..get_seed_count(1000) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let indexes: Vec<_> = (0..rng.random_range(0..4)).map(|_| rng.random_range(0..steps.len())).collect();
+        let (refresh_index, has_changed) = (rng.random_range(0..refreshes.len()), rng.random_bool(0.5));
+        runner.partitions.clear();
+        let result = format_result(&runner.run(&format!("[{initial}, {indexes:?}, {refresh_index}, {has_changed}]")));
+        if result != "\"written\"" {
+            failures.push((
+                seed,
+                result,
+                Vec::from_iter(indexes.iter().map(|index| steps[*index])),
+                refreshes[refresh_index],
+            ));
+        }
+    }
+    assert!(failures.is_empty(), "{} failures, such as {:#?}", failures.len(), &failures[..failures.len().min(12)]);
+}
+
+#[test]
+fn value_with_the_content_of_the_current_record_has_no_conflict() {
+    check_refreshes("[3, 1, 2]", &[LIST_STEPS, CLASS_LIST_STEPS].concat(), LIST_REFRESHES);
+    check_refreshes(r#"{"weight": 1}"#, &[DICT_STEPS, CLASS_DICT_STEPS].concat(), DICT_REFRESHES);
+}
+
 fn check_steps(header: &str, initial: &str, steps: &[&str]) {
-    let define_step = |(index, step)| format!("def run_step_{index}(value):\n    {step}\n    return value\n");
-    let definitions: String = steps.iter().enumerate().map(define_step).collect();
-    let names: String = (0..steps.len()).map(|index| format!("run_step_{index}, ")).collect();
+    let (definitions, names) = define_functions("run_step", "value", steps);
     let mut runner = Runner::new(&format!("{IMPORTS}{header}{definitions}{}", MAIN.replace("STEPS", &names)));
     let mut failures = Vec::new();
     for seed in 0..steps.len() as u64 + get_seed_count(300) {

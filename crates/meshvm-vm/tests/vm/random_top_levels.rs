@@ -17,15 +17,32 @@ const MODULES: [(&str, &str); 5] = [
     ("shop.tax.rates", "shop/tax/rates.py"),
     ("tables", "tables.py"),
 ];
+/// Their top levels depend on a setting that the importing function makes first. Only `main` uses `report`, whose top level
+/// needs more gas than all the others.
+const CONFIGURED_MODULES: [(&str, &str); 2] = [
+    ("tariff.py", "import registry\nPERCENT = registry.SETTINGS.get('percent', 0)"),
+    ("report.py", "import registry\nTITLE = registry.SETTINGS['title']\nfor _ in range(600_000): pass"),
+];
 const FUNCTIONS: &str = "
 def describe(item):
     print('item', item)
     return [NAME, item, VALUE, registry.EVENTS[:], registry.FACTOR]
+def load_tariff():
+    registry.SETTINGS['percent'] = 20
+    import tariff
+    return tariff.PERCENT
+def describe_tables():
+    import tables
+    return tables.describe(0)
 def visit(item):
     if item == 'unsupported':
         'a'.encode('utf-16-le')
     if item == 'nested':
         return registry.apply(describe, [1, 2])
+    if item == 'tariff':
+        return load_tariff()
+    if item == 'tables':
+        return describe_tables()
     hop('visits')
     add(str(item), 'count', 1)
     return describe(1 // item)
@@ -79,7 +96,7 @@ impl Generator {
             self.draw_top_level(rng, &MODULES),
             MODULES.choose(rng).unwrap().0
         );
-        for _ in 0..rng.random_range(0..4) {
+        for _ in 0..rng.random_range(0..5) {
             source += &match rng.random_range(0..24) {
                 0..4 => "    hop('orders')\n".to_owned(),
                 4..8 => "    load()\n".to_owned(),
@@ -87,6 +104,8 @@ impl Generator {
                     self.may_be_refused = true;
                     "    hop('settings'); add('rate', 'count', 1)\n".to_owned()
                 }
+                9..12 => "    visit('tariff')\n".to_owned(),
+                12..15 => "    registry.SETTINGS['title'] = 'north'; import report\n".to_owned(),
                 _ => format!("    import {}\n", MODULES.choose(rng).unwrap().0),
             };
         }
@@ -97,15 +116,18 @@ impl Generator {
             }
             None => "visit",
         };
-        let items = ["1, 2", "1, 0, 2", "'nested', 1", "1, 2", "0, 'nested'", "1, 'unsupported'"].choose(rng).unwrap();
+        let items = ["1, 2", "1, 0, 2", "'nested', 1", "'tariff', 2", "0, 'nested'", "1, 'unsupported'", "'tables', 1"];
+        let items = items.choose(rng).unwrap();
+        // A file that only the children import runs in each of them.
+        source += if items.contains("tables") { "    import tables\n" } else { "" };
         format!("{source}    return registry.apply({function}, [{items}])\n")
     }
 }
 
 fn run_program(source: &str, modules: &[(&str, String)], implementation: &str) -> (Outcome, Runner) {
-    let registry = format!("EVENTS = []\nFACTOR = 1\n{implementation}");
+    let registry = format!("EVENTS = []\nFACTOR = 1\nSETTINGS = {{}}\n{implementation}");
     let files = modules.iter().map(|(path, text)| (*path, text.as_str())).chain([("registry.py", registry.as_str())]);
-    let mut runner = Runner::with_modules(source, &Vec::from_iter(files));
+    let mut runner = Runner::with_modules(source, &Vec::from_iter(files.chain(CONFIGURED_MODULES)));
     runner.partitions.insert("settings".to_owned(), [("rate".to_owned(), parse_json(r#"{"count": 5}"#).into())].into());
     let outcome = run_tree(&mut runner);
     runner.partitions.retain(|_, records| !records.is_empty());
@@ -132,6 +154,7 @@ fn children_give_the_result_of_a_loop_or_an_explicit_error() {
         } else {
             assert_eq!(format_result(&actual), format_result(&expected), "{context}");
             assert_eq!((actual.output, runner.partitions), (expected.output, loop_runner.partitions), "{context}");
+            assert!(actual.usage.gas_used < expected.usage.gas_used + 1_000_000, "{context}");
             completed_count += 1;
         }
     }

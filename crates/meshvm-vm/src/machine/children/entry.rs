@@ -25,7 +25,7 @@ pub(crate) enum ChildNative {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ChildEntry {
     /// The function of the `def` statement.
-    definition: usize,
+    pub definition: usize,
     /// If the statement has decorators or computed defaults, the global that it assigns.
     global: Option<usize>,
 }
@@ -47,7 +47,7 @@ impl Interpreter {
             (ChildNative::GetInitializer, Some(entry)) if self.heap.vm_version == 1 => {
                 self.find_initializer(module, entry)?
             }
-            (ChildNative::GetInitializer, _) => self.top_levels.take_pending_import(),
+            (ChildNative::GetInitializer, _) => self.top_levels.take_pending_import(module),
             (ChildNative::GetEntry, _) if self.top_levels.has_pending_import() => {
                 // `call_entry` runs one initializer, so it starts again for each further one.
                 self.get_frame_mut().address = 0;

@@ -22,6 +22,8 @@ pub(in crate::machine) struct PendingFork {
     entry: ChildEntry,
     items: Vec<Bytes>,
     returns_exceptions: bool,
+    /// The beginning of [`Fork::child_start`], which is empty in VM version 1.
+    prefix: Vec<u8>,
 }
 
 /// The parts of the image of a program that has called `map_parallel`.
@@ -108,13 +110,18 @@ impl Interpreter {
         }
         let documents = Bytes::from(documents);
         let items = ends.windows(2).map(|ends| documents.slice(ends[0]..ends[1])).collect();
-        self.pending_fork = Some(PendingFork { entry, items, returns_exceptions: returns_exceptions == Value::TRUE });
+        let prefix = match self.heap.vm_version {
+            1 => Vec::new(),
+            _ => [VERSION_2_MARKER, &self.prepare_replay(module, entry.definition)?.encode()].concat(),
+        };
+        self.pending_fork =
+            Some(PendingFork { entry, items, returns_exceptions: returns_exceptions == Value::TRUE, prefix });
         Ok(())
     }
 
     /// Returns the suspension and the payload of `fork`. All its gas and its hop must have been counted.
     pub(in crate::machine) fn encode_fork(&mut self, fork: PendingFork) -> (Suspension, Vec<u8>) {
-        let (PendingFork { entry, items, returns_exceptions }, usage) = (fork, self.get_usage());
+        let (PendingFork { entry, items, returns_exceptions, prefix }, usage) = (fork, self.get_usage());
         self.lineage.fork_count += 1;
         let child = Child {
             depth: self.lineage.child.map_or(0, |child| child.depth) + 1,
@@ -125,10 +132,7 @@ impl Interpreter {
             entry,
             inherited_read_bytes: self.stop.read_set.log.len(),
         };
-        let prefix = (self.heap.vm_version >= 2)
-            .then(|| [VERSION_2_MARKER, &self.top_levels.prepare_replay().encode()].concat());
-        let child_start =
-            Bytes::from([&prefix.unwrap_or_default()[..], &encode(&child), &self.stop.read_set.log].concat());
+        let child_start = Bytes::from([&prefix[..], &encode(&child), &self.stop.read_set.log].concat());
         (Suspension::Fork { child_count: items.len() as u32, returns_exceptions }, encode(&(child_start, items)))
     }
 }

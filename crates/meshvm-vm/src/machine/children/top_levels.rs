@@ -1,4 +1,4 @@
-//! A child gets its globals by a *replay* of the top levels that its parent has run, in the same order.
+//! A child gets its globals by a *replay* of the top level of the main file, and of some [imports](super::imports).
 //!
 //! That gives the parent's globals only if the replay reads the same records, and is harmless only if it writes none. So
 //! from VM version 2 on, a program that can call `map_parallel` observes its top levels. One that a snapshot replaces has
@@ -8,10 +8,11 @@ use meshvm_document::hash_bytes;
 use serde::{Deserialize, Serialize};
 
 use super::entry::get_name;
+use super::imports::Imports;
 use crate::Host;
 use crate::builtins::StopFunction;
 use crate::fault::{Result, unsupported};
-use crate::machine::{Flow, Frame, GLOBALS_START, Interpreter, OUTPUT_SLOT};
+use crate::machine::{Frame, Interpreter};
 use crate::module::Module;
 use crate::native::Arguments;
 use crate::value::{Kind, Value};
@@ -19,26 +20,26 @@ use crate::value::{Kind, Value};
 /// What the top levels of a program have done. Each top level is named by the index of its function.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::machine) struct TopLevels {
-    /// The files that functions have imported after the top level of the main file, without those that these import.
-    imports: Vec<u32>,
-    /// A hash of all that the top levels have read.
+    pub(super) imports: Imports,
+    /// A hash of all that the top level of the main file has read, with the files that it imports.
     read_digest: u64,
-    /// The first top level that a child cannot replay.
-    unrepeatable: Option<(u32, Effect)>,
+    /// The first top level that a child needs, and cannot replay.
+    pub(super) unrepeatable: Option<(usize, Effect)>,
     /// Present in a child until it calls its function.
     replay: Option<Replay>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Effect {
+pub(super) enum Effect {
     Write,
-    /// The importing function has caught the exception, and what the top level did before it remains.
+    /// The importing function has caught the exception, and the changes of the top level to another file remain.
     Exception,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Replay {
-    next_import_index: usize,
+    /// The top levels that are left, in reverse order.
+    pending_imports: Vec<usize>,
     expected_read_digest: u64,
 }
 
@@ -47,65 +48,38 @@ impl TopLevels {
         super::encode(self)
     }
 
-    /// Returns the initial value for a child.
-    pub(super) fn prepare_replay(&self) -> Self {
-        let replay = Replay { next_import_index: 0, expected_read_digest: self.read_digest };
-        Self { imports: self.imports.clone(), replay: Some(replay), ..Self::default() }
-    }
-
     pub(super) fn is_replaying(&self) -> bool {
         self.replay.is_some()
     }
 
     pub(super) fn has_pending_import(&self) -> bool {
-        self.replay.is_some_and(|replay| replay.next_import_index < self.imports.len())
+        self.replay.as_ref().is_some_and(|replay| !replay.pending_imports.is_empty())
     }
 
     /// Returns the next function of the replay, or `None`.
-    pub(super) fn take_pending_import(&mut self) -> Value {
-        let Some(replay) = &mut self.replay else { return Value::NONE };
-        let Some(function) = self.imports.get(replay.next_import_index) else { return Value::NONE };
-        replay.next_import_index += 1;
-        Value::from_payload(Kind::Function, *function)
+    pub(super) fn take_pending_import(&mut self, module: &Module) -> Value {
+        let top_level = self.replay.as_mut().and_then(|replay| replay.pending_imports.pop());
+        let top_level = top_level.filter(|top_level| *top_level < module.top_level_count);
+        top_level.map_or(Value::NONE, |top_level| Value::from_payload(Kind::Function, top_level as u32))
     }
 }
 
-fn describe_file(module: &Module, top_level: u32) -> &str {
-    get_name(module, top_level as usize).file.unwrap_or("the main file")
+pub(super) fn describe_file(module: &Module, top_level: usize) -> &str {
+    get_name(module, top_level).file.unwrap_or("the main file")
 }
 
-/// The innermost top level among `frames`, if the module can call `map_parallel`.
-fn find_top_level(module: &Module, frames: &[Frame]) -> Option<u32> {
-    let entry_caller = module.entry_caller?;
-    // The first frame is the top level of the main file, which ends with the call of the entry.
-    let has_called_entry = frames.get(1).is_some_and(|frame| frame.function == entry_caller);
-    let mut functions = frames[usize::from(has_called_entry)..].iter().rev().map(|frame| frame.function);
-    functions.find(|function| *function < module.top_level_count).map(|function| function as u32)
+/// Whether the top level of the main file, which is the first of `frames`, has ended with the call of the entry.
+pub(super) fn has_called_entry(module: &Module, frames: &[Frame]) -> bool {
+    frames.get(1).is_some_and(|frame| Some(frame.function) == module.entry_caller)
+}
+
+/// The innermost top level among `frames`.
+fn find_top_level(module: &Module, frames: &[Frame]) -> Option<usize> {
+    let mut functions = frames[usize::from(has_called_entry(module, frames))..].iter().map(|frame| frame.function);
+    functions.rfind(|function| *function < module.top_level_count)
 }
 
 impl Interpreter {
-    /// Executes the assignment of `value` to the flag `global` of the current top level: true when that begins, and false
-    /// when it raises.
-    #[cold]
-    pub(in crate::machine) fn store_import_flag(
-        &mut self,
-        module: &Module,
-        global: usize,
-        value: Value,
-    ) -> Result<Flow> {
-        let function = self.get_frame().function as u32;
-        if !self.top_levels.is_replaying() && find_top_level(module, &self.frames[..self.frames.len() - 1]).is_none() {
-            if value != Value::TRUE {
-                self.top_levels.unrepeatable.get_or_insert((function, Effect::Exception));
-            } else if self.top_levels.unrepeatable.is_none() {
-                self.top_levels.imports.push(function);
-            }
-        }
-        self.stack[GLOBALS_START + global] = value;
-        self.get_frame_mut().address += 1;
-        Ok(Flow::Continue)
-    }
-
     /// Calls the builtin `name`, which is `function`, in a module that can call `map_parallel`.
     #[inline(never)]
     pub(in crate::machine) fn call_observed_function(
@@ -115,19 +89,25 @@ impl Interpreter {
         (name, function): (&str, StopFunction),
         arguments: &Arguments,
     ) -> Result<Value> {
-        let Some(top_level) = find_top_level(module, &self.frames).filter(|_| name != "print") else {
+        let Some(top_level) = find_top_level(module, &self.frames) else {
             return function(&mut self.heap, &mut self.stop, host, arguments);
         };
-        let is_read = matches!(name, "meshvm.get" | "meshvm.get_many" | "meshvm.scan");
-        if !is_read && self.lineage.child.is_some() {
+        let is_write = !matches!(name, "meshvm.get" | "meshvm.get_many" | "meshvm.scan" | "print");
+        if is_write && self.lineage.child.is_some() {
             return Err(unsupported!(
                 "the top level of {} cannot write a record in a child of map_parallel(), because each child would \
                  repeat that write; move the write into a function",
                 describe_file(module, top_level)
             ));
         }
-        let result = function(&mut self.heap, &mut self.stop, host, arguments)?;
-        if !is_read {
+        self.stop.is_repetition = self.top_levels.is_replaying() || self.top_levels.imports.is_repeating();
+        let result = function(&mut self.heap, &mut self.stop, host, arguments);
+        self.stop.is_repetition = false;
+        let result = result?;
+        if name == "print" || has_called_entry(module, &self.frames) {
+            return Ok(result);
+        }
+        if is_write {
             self.top_levels.unrepeatable.get_or_insert((top_level, Effect::Write));
             return Ok(result);
         }
@@ -151,7 +131,10 @@ impl Interpreter {
         let Some((top_level, effect)) = self.top_levels.unrepeatable else { return Ok(()) };
         let (problem, advice) = match effect {
             Effect::Write => ("has written a record", "move the write into main"),
-            Effect::Exception => ("has raised an exception", "import that file at the top level of the main file"),
+            Effect::Exception => (
+                "has changed another file and raised an exception",
+                "import that file at the top level of the main file",
+            ),
         };
         Err(unsupported!(
             "map_parallel() cannot be called after the top level of {} {problem}, because each child runs that top level \
@@ -160,7 +143,14 @@ impl Interpreter {
         ))
     }
 
-    /// Precedes the call of a child's function. Discards the output and the partition of the replay.
+    /// Returns the initial value for a child whose function has the index `definition`.
+    pub(super) fn prepare_replay(&self, module: &Module, definition: usize) -> Result<TopLevels> {
+        let (imports, pending_imports) = self.select_imports(module, definition)?;
+        let replay = Replay { pending_imports, expected_read_digest: self.top_levels.read_digest };
+        Ok(TopLevels { imports, replay: Some(replay), ..TopLevels::default() })
+    }
+
+    /// Precedes the call of a child's function. Discards the partition of the replay.
     pub(super) fn finish_replay(&mut self) -> Result<()> {
         let Some(replay) = self.top_levels.replay.take() else { return Ok(()) };
         if self.top_levels.read_digest != replay.expected_read_digest {
@@ -169,9 +159,8 @@ impl Interpreter {
                  would have other globals; read the record in main, and pass its value in each item"
             ));
         }
-        self.stop.output.clear();
         self.stop.partition.clear();
-        (self.stack[OUTPUT_SLOT], self.stop.output_bytes, self.stop.has_partition) = (Value::UNBOUND, 0, false);
+        self.stop.has_partition = false;
         Ok(())
     }
 }
