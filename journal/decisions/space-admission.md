@@ -30,9 +30,13 @@ Real processes of a development build, on tmpfs of 256 or 320 MiB, on a loaded m
 | The directories that B1336 has left to the previous release, with 4 MiB more | All start and serve a read, and both jobs are deleted. |
 | The same for B1338 | They start and serve a read. After `cluster upgrade`, the deletion takes 15 s. |
 | Another program fills all three disks to the last byte during a job | No node exits, and `job delete` takes 13 s. |
+| `job cancel` of 279,000 queued programs on paused disks | It ends within 32 s, and takes about 20 of the 30 MiB that were free. |
+
+The main job pays a few comparisons per entry and per written key, one more `statvfs` per checkpoint and per allocation of the log, and 4 MiB of disk per node. Its time was not measured.
 
 ## What failed
 
 - With a trace, the result of a cancelled program was larger than its launch, so a simulated deletion stalled after 5,409 of 12,000 programs.
 - A node whose checkpoint was blocked reported no free space, so each range had one program, and a deletion had not ended after 200 s. A step now has at least 128 KiB.
+- The simulator's `CorruptLog` cut a log below a partial checkpoint, and the node reported damage, as it does below a complete one. That fault models an undetected loss, so it now cuts only behind both.
 - Followers dropped entries while they wrote their own checkpoints, and the leader's short log ended before they had caught up. A deletion now waits for them.

@@ -27,6 +27,8 @@ pub(crate) struct DiskImage {
     durable_end: LogPosition,
     discarded_before: LogPosition,
     pub(crate) store: StoreImage,
+    /// The synced end of the log at the last partial checkpoint. A start reports a loss before it as damage.
+    partial_checkpoint_end: LogPosition,
     /// Where the last sync has started. Damage after that looks like a torn group commit.
     last_group_start: LogPosition,
     pub(crate) has_uncertain_tail: bool,
@@ -116,6 +118,10 @@ impl DiskState {
         self.image.durable_end = self.synced_end;
     }
 
+    pub(crate) fn record_partial_checkpoint(&mut self) {
+        self.image.partial_checkpoint_end = self.synced_end;
+    }
+
     pub(crate) fn prefetch_range(&mut self, name: &[u8]) -> Option<LoadSequence> {
         let page_cache = self.page_cache.as_mut()?;
         if page_cache.len() == CACHED_RANGE_COUNT_MAX {
@@ -172,7 +178,7 @@ impl Disk {
         let mut state = self.0.borrow_mut();
         let is_last_group = matches!(damage, LogDamage::LastGroup);
         let first_position = if is_last_group { state.image.last_group_start } else { 0 };
-        let position = position.max(first_position);
+        let position = position.max(first_position).max(state.image.partial_checkpoint_end);
         let record_count = state.image.records.range(position..).count();
         let kept_count = random.random_range(0..=record_count.saturating_sub(is_last_group.into()));
         state.image.has_uncertain_tail |= is_last_group;

@@ -94,6 +94,9 @@ impl Disk {
     pub(crate) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), FatalError> {
         self.commit(|writer, sink| checkpoint.write_to(self, writer, sink))?;
         self.0.borrow_mut().make_synced_log_durable();
+        if checkpoint.is_partial() {
+            self.0.borrow_mut().record_partial_checkpoint();
+        }
         Ok(())
     }
 
