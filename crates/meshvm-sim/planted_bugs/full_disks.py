@@ -45,7 +45,9 @@ BUGS = {
     "import-ignores-a-full-disk": plant_for_test(
         IMPORT_TEST, "leader/records/imports.rs", "check_disk_space(shard.id, SpaceUse::NewData, context)?;"
     ),
-    "leader-ignores-the-disks-of-followers": plant_for_test(IMPORT_TEST, SPACE, ".chain(peers)"),
+    "leader-ignores-the-disks-of-followers": plant_for_test(
+        IMPORT_TEST, SPACE, ".chain(peers)", ".chain(peers.filter(|_| !IS_PLANTED))"
+    ),
     "full-disk-outlives-its-node": plant_for_test(
         "full_disk_of_a_dead_replica_refuses_nothing", SPACE, "now - *time < ESTIMATE_LIFETIME", "now >= *time"
     ),

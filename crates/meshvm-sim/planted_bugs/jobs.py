@@ -4,7 +4,8 @@ from . import Bug, Edit, plant, plant_in_replay, plant_in_undo
 
 BUGS = {
     "changes-precede-decisions": Bug(
-        (Edit("jobs/changes.rs", "if !is_finished {", "if false {", "meshvm-client"),), mode_arguments=("--undo",)
+        (Edit("jobs/changes.rs", "if !is_finished {", "if false {", "meshvm-client"),),
+        test_name="changes_of_an_unfinished_job_wait_for_the_decision_of_a_finished_call",
     ),
     "copy-of-a-cancellation-counts": Bug(
         (Edit("catalog.rs", ".max(earlier_count.saturating_add(1))", " + 1", "meshvm-protocol"),)

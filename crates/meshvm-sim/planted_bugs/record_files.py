@@ -117,7 +117,10 @@ BUGS = {
     ),
     "merge-is-applied-to-another-base": plant_in_files(STALE_MERGE_TEST, "edit.rs", "self.base == *base &&", ""),
     "partly-merged-deltas-are-not-marked": plant_in_files(
-        STALE_MERGE_TEST, "edit.rs", "= (true, run.clone())", "= (false, run.clone())"
+        "interrupted_merge_into_the_base_is_finished_after_a_restart",
+        "edit.rs",
+        "= (true, run.clone())",
+        "= (false, run.clone())",
     ),
     "delta-is-applied-to-other-records": plant_in_files(
         "delta_is_refused_above_records_that_its_ranges_do_not_know",

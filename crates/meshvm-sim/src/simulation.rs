@@ -171,6 +171,8 @@ pub(crate) struct Simulation<'a> {
     pub(crate) context: &'a Context,
     pub(crate) machines: BTreeMap<NodeId, Machine>,
     pub(crate) partitions: Partitions,
+    /// Selects further messages that are lost, by their content and their arrival time.
+    pub(crate) is_message_lost: fn(&PeerMessage, Duration) -> bool,
     pub(crate) replacement: Option<Replacement>,
     /// The nodes that have had two processes at once.
     pub(crate) replaced_nodes: BTreeSet<NodeId>,
@@ -210,6 +212,7 @@ impl<'a> Simulation<'a> {
             context,
             machines: context.map.members.keys().map(|&node| (node, Machine::new(node, context.map.clone()))).collect(),
             partitions: Partitions::default(),
+            is_message_lost: |_, _| false,
             replacement: None,
             replaced_nodes: BTreeSet::new(),
             filled_nodes: BTreeSet::new(),
@@ -525,6 +528,9 @@ impl<'a> Simulation<'a> {
         }
         if self.machines[&recipient].is_running() {
             let message: PeerMessage = postcard::from_bytes(encoded).expect("a message survives its encoding");
+            if (self.is_message_lost)(&message, scheduler.now) {
+                return;
+            }
             scheduler.trace_event(format_args!("{sender} -> {recipient}: {message:?}"));
             self.get_machine(recipient).enqueue_input(scheduler, Input::Message { sender, message });
         } else if scheduler.random.random_bool(0.2) {

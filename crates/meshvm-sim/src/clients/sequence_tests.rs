@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use futures::{FutureExt, TryFutureExt};
-use meshvm_client::{BackupSummary, Client};
-use meshvm_protocol::{HistoryRequest, JobRequest, NodeId, Response, ShardRequest};
+use meshvm_client::{BackupSummary, CallOptions, Client};
+use meshvm_protocol::{HistoryRequest, JobRequest, JobSource, NodeId, Response, ShardRequest};
 use serde_json::json;
 
 use super::records::Line;
+use super::undo::SERVICE_SOURCE;
 use crate::simulation::{Simulation, run_cluster};
 use crate::{FaultKind, Report, Scenario, Violation};
 
@@ -106,5 +107,31 @@ fn delayed_undo_leaves_no_plan_of_a_deleted_job() {
         };
         simulation.finish_clients(try_join(deletion, late_copies))?;
         simulation.wait_for_collection()
+    });
+}
+
+/// The second call waits for the locks of the first, so the job is unfinished while the changes are read.
+#[test]
+fn changes_of_an_unfinished_job_wait_for_the_decision_of_a_finished_call() {
+    const DECISION_TIME: Duration = Duration::from_secs(10);
+    const PARTITION_COUNT: usize = 8;
+    run_sequence(&Scenario::default(), |simulation| {
+        simulation.is_message_lost =
+            |message, now| now < DECISION_TIME && format!("{message:?}").contains("kind: Decision");
+        let context = simulation.context;
+        let source = Some(JobSource { source: SERVICE_SOURCE.to_owned(), ..Default::default() });
+        let options = CallOptions { job_id: "job".to_owned(), source, ..Default::default() };
+        let input = json!(Vec::from_iter((0..PARTITION_COUNT).map(|index| index.to_string()))).to_string();
+        let call_program = async |id: &str| {
+            let call = async |client: Client| client.call_program(&options, id.to_owned(), input.as_bytes()).await;
+            Ok(context.prepare_command("call").run(call).await.map(|_| context.get_time())?)
+        };
+        assert!(simulation.finish_clients(call_program("first"))? < DECISION_TIME / 2);
+        let read_changes =
+            context.sleep_until(DECISION_TIME / 2 + Duration::from_secs(1)).then(|()| context.read_changes("job"));
+        let (end_time, changes) = simulation.finish_clients(try_join(call_program("second"), read_changes))?;
+        assert!(end_time > DECISION_TIME, "the second call has not waited for a decision");
+        assert_eq!(changes.iter().filter(|change| change.id == "first").count(), PARTITION_COUNT);
+        Ok(())
     });
 }

@@ -21,7 +21,7 @@ use crate::{Scenario, Violation};
 
 const SPIN_COUNT: u32 = 3000;
 const SERVICE_CALL_COUNT: usize = 4;
-const SERVICE_SOURCE: &str = "
+pub(super) const SERVICE_SOURCE: &str = "
 from meshvm import atomic, hop, put
 
 @atomic
