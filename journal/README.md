@@ -361,7 +361,12 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1403: a recovery brings back a retention that was turned off](bugs/B1403-recovery-reverts-the-retention.md)
 - [B1404: a backup that is open when a restore begins gets that restore's history](bugs/B1404-backup-gets-the-history-of-a-restore.md)
 - [B1405: `restore --overwrite` loads writes that `job retry` then repeats](bugs/B1405-restore-loads-writes-of-a-cancelled-program.md)
+- [B1406: a backup of format version 4 has the content of version 5](bugs/B1406-format-4-backup-has-version-5-content.md)
+- [B1407: the retention deletes the new results of a retry](bugs/B1407-retry-does-not-restart-job-age.md)
+- [B1408: `cluster recover` reports a retention as off that an old survivor keeps](bugs/B1408-recovery-from-a-node-of-the-previous-release.md)
+- [B1409: a restore by the previous client drops the ids of operations](bugs/B1409-previous-client-restores-no-operation-ids.md)
 - [B141: an atomic program's budgets apply to each attempt](bugs/B141-budget-per-attempt.md)
+- [B1410: an interrupted `cluster init` leaves the cluster at version 4](bugs/B1410-interrupted-init-stays-at-version-4.md)
 - [B142: A stop on a read cache misses a write that precedes its arrival](bugs/B142-cached-stop-misses-write.md)
 - [B1420: A lost uncommitted entry stalls its shard until a recovery](bugs/B1420-floor-of-a-lost-uncommitted-entry.md)
 - [B1421: A join trusts the founding map of an empty seed](bugs/B1421-join-trusts-a-founding-map.md)

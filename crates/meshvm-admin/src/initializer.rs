@@ -15,6 +15,7 @@ use crate::{Monitor, QUERY_TIMEOUT};
 pub enum InitializerProgress {
     /// Says for which nodes the initialization waits.
     Waiting(String),
+    /// Also if an earlier initialization has started all shards, and the cluster has neither data nor an activation.
     Finished,
     /// Nothing was changed, because this node shows that the cluster was initialized before.
     Refused(NodeId),
@@ -59,7 +60,7 @@ impl Initializer {
         if is_complete && is_empty && self.confirm_empty_shards(monitor, map) {
             return Ok(InitializerProgress::Waiting("some shards are unconfirmed after a restart".to_owned()));
         }
-        let witness = self.answers.iter().find(|(_, answer)| answer.has_data || is_complete);
+        let witness = self.answers.iter().find(|(_, answer)| answer.has_data);
         let pending_count = map.members.len() - complete_count;
         Ok(match (witness, errors.first()) {
             (Some((&node, _)), _) if !self.has_begun => InitializerProgress::Refused(node),

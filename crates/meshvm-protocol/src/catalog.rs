@@ -120,12 +120,14 @@ pub struct RetentionSetting {
     pub version: u64,
 }
 
-/// Changes with each launch and each result of a job. It is only compared for equality.
+/// Changes with each launch, each result and each retry of a job. It is only compared for equality.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobProgressMark {
     pub launched_count: u64,
     pub finished_count: u64,
     pub last_result_at_ms: Option<u64>,
+    /// The length of `JobRecord::retries`. A retry replaces results, so it ends with the counts that it began with.
+    pub retry_link_count: u64,
 }
 
 impl JobProgressMark {

@@ -53,7 +53,7 @@ impl CutScope {
     }
 }
 
-/// `Read` returns `CutPage`, `ReadJobs` returns `JobPage`, and the others return `CutStatus`.
+/// `Read` returns `CutPage`, `ReadJobs` and `ReadVersion5Jobs` return `JobPage`, and the others return `CutStatus`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CutRequest {
     /// Only restarts the timeout. The answer is not confirmed by a quorum.
@@ -70,7 +70,7 @@ pub enum CutRequest {
         start_after: Option<RecordCursor>,
         limit: Option<u64>,
     },
-    /// Valid like `Read`, until `ReleaseJobs`.
+    /// Valid like `Read`, until `ReleaseJobs`. For a backup of format version 4, so it is `Invalid` from cluster version 5 on.
     ReadJobs(JobCursor),
     /// Reduces the scope to the records.
     ReleaseJobs,
@@ -81,6 +81,8 @@ pub enum CutRequest {
     AwaitCapacity,
     /// Closes every cut of the id's series, for a caller that does not know how many attempts its predecessor has made.
     CloseSeries,
+    /// Like `ReadJobs`, for a backup of format version 5.
+    ReadVersion5Jobs(JobCursor),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

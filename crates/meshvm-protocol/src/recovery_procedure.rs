@@ -9,10 +9,10 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use crate::{
-    AcceptanceOptions, AuditState, ClusterMap, ClusterRequest, ClusterResponse, DiskAcceptance, Epoch,
-    FoundingConflict, FoundingId, FoundingState, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory,
-    RecoveryProgress, RecoveryStep, ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride,
-    ShardRequest, select_founding,
+    AcceptanceOptions, AuditState, CLUSTER_VERSION_5, ClusterMap, ClusterRequest, ClusterResponse, DiskAcceptance,
+    Epoch, FoundingConflict, FoundingId, FoundingState, Incarnation, JobNumber, NodeId, NodeRecoveryState,
+    RecoveryHistory, RecoveryProgress, RecoveryStep, ReplicaRecoveryState, Request, RequestError, Response, ShardId,
+    ShardOverride, ShardRequest, select_founding,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +36,11 @@ pub enum RecoveryError {
         Vec::from_iter(observers.iter().map(|observer| observer.0))
     )]
     UnknownNode { node: NodeId, observers: Vec<NodeId> },
+    #[error(
+        "shard 0 would restart from node {node}, whose release keeps a retention and operations that the lost entries may \
+         have ended, so nothing was changed; restart that node with the release of this client, and try again"
+    )]
+    OutdatedSurvivor { node: NodeId },
     #[error("nothing was changed, because {0}")]
     MixedFoundings(#[from] FoundingConflict),
     #[error("the recovery is unfinished, so run it again: {0}")]
@@ -144,6 +149,26 @@ impl RecoveryPlan {
             incarnation,
             map,
         })
+    }
+
+    /// Fails unless the release that overrides the metadata shard ends its operations and turns its retention off. The override
+    /// names its process, so no other release can take over after this check.
+    pub async fn check_catalog_release(&self, transport: &impl RecoveryTransport) -> Result<(), RecoveryError> {
+        let shard = ShardId::METADATA;
+        let Some(&Survivor { node, .. }) = self.survivors.iter().find(|survivor| survivor.state.shard == shard) else {
+            return Ok(());
+        };
+        let response = transport.call_nodes(&self.map, vec![(node, Request::GetNodeStatus)]).await.remove(&node);
+        let Some(Ok(Response::Cluster(ClusterResponse::NodeStatus(status)))) = response else {
+            return Err(RecoveryError::ShardNotReady {
+                shard,
+                reason: format!("node {node} does not report its release"),
+            });
+        };
+        if status.gauges.get("installed_version").is_none_or(|&version| version < CLUSTER_VERSION_5.into()) {
+            return Err(RecoveryError::OutdatedSurvivor { node });
+        }
+        Ok(())
     }
 
     /// Returns whether the metadata shard may have forgotten jobs, which only `may_forget_jobs` permits.

@@ -2,7 +2,7 @@
 
 mod support;
 
-use meshvm_admin::{ClusterOptions, Initializer, InitializerProgress, LocalCluster, wait_until};
+use meshvm_admin::{ClusterOptions, LocalCluster, wait_until};
 use meshvm_protocol::{ClusterResponse, FoundingId, NodeId, Request, Response};
 
 use self::support::{TIMEOUT, TestCluster, wait_for_exit};
@@ -90,7 +90,7 @@ fn init_waits_for_every_node_and_completes_an_interrupted_init() {
 /// The third node has lost what it was told, as after a power cut before its first sync.
 #[test]
 fn init_completes_an_init_that_a_power_cut_has_interrupted() {
-    let test = TestCluster::start(ClusterOptions::new(3));
+    let test = TestCluster::start_without_activation(ClusterOptions::new(3));
     let cut_power = || {
         test.cluster.kill().unwrap();
         test.cluster.get_node(NodeId(3)).wipe().unwrap();
@@ -98,15 +98,6 @@ fn init_completes_an_init_that_a_power_cut_has_interrupted() {
         let is_stalled = || Ok(test.cluster.get_health().to_string().contains("accept-disks`, which keeps"));
         wait_until("the shards wait for the operator", TIMEOUT, is_stalled).unwrap();
     };
-    // Unlike `cluster init`, this does not go on to activate the installed version.
-    restart_empty(&test.cluster, 1..=3);
-    let mut initializer = Initializer::default();
-    wait_until("the shards are initialized", TIMEOUT, || {
-        let progress = initializer.advance(test.cluster.monitor(), test.cluster.map())?;
-        Ok(!matches!(progress, InitializerProgress::Waiting(_)))
-    })
-    .unwrap();
-    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
     cut_power();
     test.run_client(&["cluster", "init"]).assert_success();
     test.sandbox.write_file("records.jsonl", RECORD);
@@ -114,4 +105,21 @@ fn init_completes_an_init_that_a_power_cut_has_interrupted() {
     cut_power();
     test.run_client(&["cluster", "init"]).assert_error("already initialized");
     assert!(test.cluster.get_health().to_string().contains("accept-disks`, which keeps"));
+}
+
+#[test]
+fn init_completes_the_activation_only_in_an_empty_cluster() {
+    for (has_record, expected_version) in
+        [(false, meshvm_protocol::INSTALLED_CLUSTER_VERSION), (true, meshvm_protocol::FIRST_CLUSTER_VERSION)]
+    {
+        let test =
+            TestCluster::start_without_activation(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+        if has_record {
+            test.sandbox.write_file("records.jsonl", RECORD);
+            test.run_client(&["import", "records.jsonl"]).assert_success();
+        }
+        let init = test.run_client(&["cluster", "init"]);
+        assert_eq!(init.stderr.contains("already initialized"), has_record, "{init:?}");
+        assert_eq!(test.cluster.monitor().get_cluster_map().unwrap().get_cluster_version(), expected_version);
+    }
 }

@@ -33,8 +33,7 @@ fn require_no_problems(problems: BTreeMap<NodeId, String>, has_begun: bool) -> R
 impl Client {
     /// Changes nothing unless all members answer and have the same version installed. It is safe to repeat.
     pub async fn upgrade_cluster(&self) -> Result<UpgradeReport> {
-        // The request for version 0 only reads the current map.
-        let mut map = self.activate_version(0, NodeId::default()).await?;
+        let mut map = self.fetch_committed_map().await?;
         let (previous_version, mut has_begun) = (map.get_cluster_version(), false);
         loop {
             let (version, problems) = self.find_installed_version(&map).await;
@@ -90,6 +89,12 @@ impl Client {
             }
         });
         calls.buffer_unordered(MEMBER_CONCURRENCY).collect().await
+    }
+
+    /// Unlike `fetch_map`, it has every activation that any node knows of. It needs the admin role.
+    pub async fn fetch_committed_map(&self) -> Result<ClusterMap> {
+        // The request for version 0 only reads the current map.
+        self.activate_version(0, NodeId::default()).await
     }
 
     async fn activate_version(&self, version: u32, last_node: NodeId) -> Result<ClusterMap> {

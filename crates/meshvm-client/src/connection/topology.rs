@@ -91,10 +91,14 @@ impl Client {
         Ok(self.get_topology().map.clone())
     }
 
+    /// Returns the version of the latest map that the client has seen.
+    pub(crate) fn get_known_cluster_version(&self) -> u32 {
+        self.get_topology().map.get_cluster_version()
+    }
+
     /// Whether the cluster `version` is active. Unlike `map`, it notices an activation that has followed `connect`.
     pub async fn is_version_active(&self, version: u32) -> Result<bool> {
-        Ok(self.get_topology().map.get_cluster_version() >= version
-            || self.fetch_map().await?.get_cluster_version() >= version)
+        Ok(self.get_known_cluster_version() >= version || self.fetch_map().await?.get_cluster_version() >= version)
     }
 
     pub(crate) fn adopt_map(&self, map: ClusterMap) {

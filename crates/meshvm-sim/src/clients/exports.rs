@@ -45,7 +45,10 @@ const BURST_DURATION: Duration = Duration::from_secs(2);
 fn is_cut_read(request: &ShardRequest) -> bool {
     matches!(
         request,
-        ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_)))
+        ShardRequest::Operations(OperationRequest::Cut(
+            _,
+            CutRequest::Read { .. } | CutRequest::ReadJobs(_) | CutRequest::ReadVersion5Jobs(_)
+        ))
     )
 }
 

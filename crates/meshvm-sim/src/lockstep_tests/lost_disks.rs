@@ -248,3 +248,21 @@ fn operator_gives_up_an_uncommitted_entry_that_was_lost_with_its_only_disk() {
         assert_eq!(cluster.sum_counter("regressions_detected"), 0);
     }
 }
+
+#[test]
+fn recovery_refuses_a_survivor_of_the_metadata_shard_with_the_previous_release() {
+    let mut cluster = Cluster { data_shard_count: 1, ..Cluster::default() };
+    let mut map = cluster.build_map();
+    map.activated_version = 0;
+    for (installed_version, is_refused) in [(4, true), (5, false)] {
+        cluster.config.installed_version = installed_version;
+        ALL_NODES.into_iter().for_each(|id| cluster.start_with_map(id, map.clone()));
+        cluster.run_for(Duration::from_secs(5), |_, _, _| true);
+        let deadline = cluster.now + RECOVERY_TIMEOUT;
+        let transport = LockstepTransport { cluster: RefCell::new(&mut cluster), deadline };
+        let plan = RecoveryPlan::create(&transport, map.clone()).now_or_never().unwrap().unwrap();
+        let outcome = plan.check_catalog_release(&transport).now_or_never().unwrap();
+        assert_eq!(outcome.is_err(), is_refused, "installed_version {installed_version}");
+        assert!(outcome.err().is_none_or(|error| error.to_string().contains("restart that node with the release")));
+    }
+}

@@ -1,6 +1,8 @@
 //! The activation of a cluster version.
 
-use meshvm_protocol::ClusterRequest;
+use meshvm_protocol::{
+    CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, ClusterRequest, CutRequest, CutScope, CutSettings, OperationResponse,
+};
 
 use super::*;
 
@@ -38,5 +40,20 @@ fn activation_has_no_effect_after_a_join() {
         cluster.call_shard(ShardId::METADATA, ShardRequest::Cluster(activation));
         cluster.run_connected();
         assert_eq!(cluster.get_map().get_cluster_version() == version, last_node == JOINER);
+    }
+}
+
+/// The client of the previous release labels each backup with format version 4.
+#[test]
+fn shard_of_version_5_returns_no_jobs_for_a_backup_of_format_version_4() {
+    let mut cluster = Cluster::elect_first_leader();
+    let settings = CutSettings { clock: 1, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
+    for shard in [ShardId::METADATA, ShardId(1)] {
+        cluster.call_cut(shard, CutRequest::Open(settings, CutScope::RecordsAndJobs, Default::default()));
+        cluster.call_cut(shard, CutRequest::Start);
+        let response = cluster.call_cut(shard, CutRequest::ReadJobs(Default::default()));
+        assert!(format!("{response:?}").contains("upgrade the client"), "shard {shard}: {response:?}");
+        let response = cluster.call_cut(shard, CutRequest::ReadVersion5Jobs(Default::default()));
+        assert!(matches!(response, Response::Operations(OperationResponse::JobPage(_))), "shard {shard}: {response:?}");
     }
 }

@@ -71,6 +71,7 @@ pub struct Summary<'a> {
     pub fork_count: u32,
     /// The counters, including the pending hop.
     pub usage: Usage,
+    pub vm_version: u32,
 }
 
 /// The fields of the header that only garbage collection changes. Offsets and lengths count words of the image.
@@ -204,7 +205,14 @@ impl<'a> Image<'a> {
 pub fn read_summary(image: &[u8]) -> Result<Summary<'_>, StateError> {
     let image @ Image { partition, trailer: Trailer { lineage, has_partition, suspension }, .. } = Image::parse(image)?;
     let child_count = if let Suspension::Fork { child_count, .. } = suspension { Some(child_count) } else { None };
-    Ok(Summary { partition, has_partition, child_count, fork_count: lineage.fork_count, usage: image.get_usage() })
+    Ok(Summary {
+        partition,
+        has_partition,
+        child_count,
+        fork_count: lineage.fork_count,
+        usage: image.get_usage(),
+        vm_version: image.get_vm_version(),
+    })
 }
 
 /// Converts `image` to format version 1, whose length is what [`STATE_BYTES_MAX`] limits. It has no read set.

@@ -282,7 +282,7 @@ fn jobs_of_a_cut_are_unchanged_by_launches_results_and_restarts() {
         for shard in bank.client.map().all_shards() {
             match bank.send_request(
                 shard,
-                ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::ReadJobs(Default::default()))),
+                ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::ReadVersion5Jobs(Default::default()))),
             ) {
                 Ok(Response::Operations(OperationResponse::JobPage(page))) if page.next.is_none() => {
                     entries.extend(page.entries)
@@ -331,7 +331,7 @@ fn purge_waits_for_a_cut_that_only_the_catalog_has_passed() {
     // The home cannot know whether the catalog has logged the deletion before or after the cut.
     assert_eq!(bank.test.run_client(&["job", "delete", "plain", "--request-timeout=2"]).code, Some(2));
     (0..2).for_each(|_| drop(send_request(CutRequest::Start)));
-    let page = send_request(CutRequest::ReadJobs(Default::default()));
+    let page = send_request(CutRequest::ReadVersion5Jobs(Default::default()));
     let Response::Operations(OperationResponse::JobPage(mut page)) = page else { panic!("{page:?}") };
     use meshvm_protocol::JobEntry::{History, Program, ProgramIds};
     page.entries.retain(|entry| !matches!(entry, History(_)));

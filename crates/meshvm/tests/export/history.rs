@@ -28,9 +28,10 @@ fn backup_does_not_page_through_what_follows_its_cut() {
     bank.import_keys(4000);
     let shards = bank.client.map().all_shards().collect();
     let id = bank.run_rounds_on(shards, CutOpener::new(CutId(1), CutScope::RecordsAndJobs, CUT_TIMEOUT_MAX));
-    let read_page = |cursor| match bank
-        .send_request(FIRST_SHARD, ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::ReadJobs(cursor))))
-    {
+    let read_page = |cursor| match bank.send_request(
+        FIRST_SHARD,
+        ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::ReadVersion5Jobs(cursor))),
+    ) {
         Ok(Response::Operations(OperationResponse::JobPage(page))) => page,
         response => panic!("{response:?}"),
     };
@@ -176,7 +177,7 @@ fn backup_has_no_result_of_a_cancellation_that_its_catalog_lacks() {
     let (mut phases, mut states) = (Vec::new(), Vec::new());
     for shard in shards {
         let Response::Operations(OperationResponse::JobPage(page)) =
-            send_cut_request(shard, CutRequest::ReadJobs(JobCursor::default()))
+            send_cut_request(shard, CutRequest::ReadVersion5Jobs(JobCursor::default()))
         else {
             panic!()
         };

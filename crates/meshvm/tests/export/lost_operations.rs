@@ -241,6 +241,9 @@ fn recovery_does_not_bring_back_a_retention_that_was_turned_off() {
     bank.run_command("job retention 30d").assert_success();
     bank.roll_back_catalog(|| _ = bank.run_command("job retention off").assert_success());
     assert_eq!(bank.run_command(RECOVER).assert_success().parse_json()["has_disabled_retention"], true);
+    // The first command could have been killed before its report.
+    bank.test.cluster.wait_until_healthy(crate::support::TIMEOUT).unwrap();
+    bank.run_command(RECOVER).assert_error("turns the retention of jobs off");
     assert_eq!(bank.run_command("job retention --json").parse_json(), json!({"retention_seconds": null}));
     assert_eq!(bank.run_command("job retention 1d --json").parse_json(), json!({"retention_seconds": 86_400}));
 }

@@ -58,7 +58,8 @@ impl Bank {
     fn load_catalog(&self, source: &Bank, backup: &str) {
         let opener = CutOpener::new(CutId(1), CutScope::RecordsAndJobs, CUT_TIMEOUT_MAX);
         let cut = source.run_rounds_on(source.client.map().all_shards().collect(), opener);
-        let request = ShardRequest::Operations(OperationRequest::Cut(cut, CutRequest::ReadJobs(Default::default())));
+        let request =
+            ShardRequest::Operations(OperationRequest::Cut(cut, CutRequest::ReadVersion5Jobs(Default::default())));
         let Ok(Response::Operations(OperationResponse::JobPage(page))) =
             source.send_request(ShardId::METADATA, request)
         else {

@@ -1,6 +1,7 @@
 //! What one release shows of a rolling upgrade. `scripts/test-upgrade.sh` runs one with two releases.
 
 use meshvm_admin::{ClusterOptions, wait_until};
+use meshvm_client::{Client, ClientOptions, decode_manifest, encode_manifest};
 use meshvm_protocol::{INSTALLED_CLUSTER_VERSION as VERSION, NodeId};
 use serde_json::{Value, json};
 
@@ -52,4 +53,45 @@ fn activation_in_a_new_cluster_moves_no_replica() {
     test.run_client(&["cluster", "wait"]).assert_success();
     let map = test.cluster.monitor().get_cluster_map().unwrap();
     assert_eq!((map.get_cluster_version(), map.version), (VERSION, 1));
+}
+
+const ENDLESS_PROGRAM: &str = "from meshvm import hop
+
+def main(value):
+    while True:
+        hop('first')
+        hop('second')
+";
+
+/// The client connects before the activation, so a shard refuses its first request for jobs.
+#[test]
+fn backup_has_the_format_of_its_content_and_version_4_refuses_its_programs() {
+    let start_cluster =
+        || TestCluster::start_without_activation(ClusterOptions { shard_count: Some(2), ..ClusterOptions::new(3) });
+    let (source, target, runtime) = (start_cluster(), start_cluster(), tokio::runtime::Runtime::new().unwrap());
+    let addresses = Vec::from_iter(source.cluster.nodes().iter().map(|node| node.address.clone()));
+    let client = runtime.block_on(Client::connect(&addresses, ClientOptions::default())).unwrap();
+    let directory = source.sandbox.get_path("backup");
+    let write_backup = || {
+        _ = std::fs::remove_dir_all(&directory);
+        runtime.block_on(client.write_backup(directory.clone(), |_| {})).unwrap();
+        decode_manifest::<Value>(&std::fs::read(directory.join("backup.json")).unwrap(), "backup.json").unwrap()
+    };
+    assert_eq!(write_backup()["format_version"], 4);
+
+    source.run_client(&["cluster", "upgrade"]).assert_success();
+    source.sandbox.write_file("endless.py", ENDLESS_PROGRAM);
+    source.run_client(&["run", "endless.py", "--input=1", "--max-hops=1000000", "--detach"]).assert_success();
+    let mut manifest = Value::Null;
+    wait_until("the backup has the running program", TIMEOUT, || {
+        manifest = write_backup();
+        assert_eq!(manifest["format_version"], 5);
+        Ok(manifest["running_count"] == 1)
+    })
+    .unwrap();
+
+    manifest["format_version"] = 4.into();
+    std::fs::write(directory.join("backup.json"), encode_manifest(&manifest).unwrap()).unwrap();
+    target.run_client(&["restore", directory.to_str().unwrap()]).assert_error("a program of VM version 2");
+    target.run_client(&["job", "list"]).assert_success();
 }

@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
-use meshvm_admin::{ClusterHealth, ClusterOptions, LocalCluster, TemporaryScope, wait_until};
+use meshvm_admin::{
+    ClusterHealth, ClusterOptions, Initializer, InitializerProgress, LocalCluster, TemporaryScope, wait_until,
+};
 use serde_json::Value;
 
 /// Long enough for a loaded machine with two cores. No test measures speed with it.
@@ -121,6 +123,20 @@ pub(crate) struct TestCluster {
 }
 
 impl TestCluster {
+    /// Unlike `cluster init`, this does not go on to activate the installed version.
+    pub(crate) fn start_without_activation(options: ClusterOptions) -> Self {
+        let (test, mut initializer) = (Self::start(options), Initializer::default());
+        test.cluster.nodes().iter().for_each(|node| node.wipe().unwrap());
+        test.cluster.nodes().iter().for_each(|node| assert!(test.cluster.start_node(node.id).unwrap()));
+        wait_until("the shards are initialized", TIMEOUT, || {
+            let progress = initializer.advance(test.cluster.monitor(), test.cluster.map())?;
+            Ok(!matches!(progress, InitializerProgress::Waiting(_)))
+        })
+        .unwrap();
+        test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+        test
+    }
+
     pub(crate) fn start(options: ClusterOptions) -> Self {
         let sandbox = Sandbox::new();
         let cluster = LocalCluster::start_temporary(get_executable(), &sandbox.scope, options).unwrap();

@@ -15,7 +15,8 @@ use twox_hash::XxHash3_64;
 
 use crate::{Client, ClientError, Result};
 
-/// Version 2 has the same files, with the catalog records of its release. Version 5 adds finished operations to the catalog.
+/// Version 2 has the same files, with the catalog records of its release. Version 5 adds finished operations to the catalog,
+/// and states of VM version 2.
 pub(super) const FORMAT_VERSION: u32 = 5;
 pub(super) const MANIFEST_FILE: &str = "backup.json";
 /// JSON lines, as in an export.
@@ -45,9 +46,10 @@ pub struct BackupHeader {
 }
 
 impl Client {
-    /// A backup has no later format than its cluster, whose nodes may have to read it.
-    pub async fn choose_backup_format_version(&self) -> Result<u32> {
-        Ok(if self.is_version_active(FORMAT_VERSION).await? { FORMAT_VERSION } else { FIRST_CLUSTER_VERSION })
+    /// Returns the format in which this client requests pages of jobs. It never decreases, so after the last page it covers all.
+    pub fn get_backup_format_version(&self) -> u32 {
+        let is_active = self.get_known_cluster_version() >= FORMAT_VERSION;
+        if is_active { FORMAT_VERSION } else { FIRST_CLUSTER_VERSION }
     }
 }
 

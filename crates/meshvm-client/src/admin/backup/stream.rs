@@ -2,20 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
     Author, CutId, CutRequest, CutScope, HistoryPosition, Incarnation, JobCursor, JobEntry, JobNumber, JobPage,
-    JobPhase, LaunchedProgram, OperationResponse, ProgramState, Response, RetryOrigin, ShardId, WriteEffect,
+    JobPhase, LaunchedProgram, OperationResponse, ProgramState, RequestError, Response, RetryOrigin, ShardId,
+    WriteEffect,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, mpsc};
+use tokio::time::{Instant, sleep};
 
-use super::format::JobTally;
+use super::format::{FORMAT_VERSION, JobTally};
 use super::running_programs::{HomeTransfers, find_transfers, rebuild_states};
 use crate::records::EXPORT_CONCURRENCY;
 use crate::records::cut::Cut;
 use crate::{Client, ClientError, Result, TaskStream};
+
+const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub enum BackupBlock {
     Jobs(Incarnation, Vec<JobEntry>),
@@ -66,7 +71,9 @@ impl Client {
                     rebuild_states(cut, &client, (home, transfers), |page| reader.send_page(page)).await.map(drop)
                 }
                 JobPart::Home { shard, running_count, catalog } => {
-                    JobReader::new(cut, &output, Some(&catalog)).send_shard_jobs(shard, None, running_count).await
+                    JobReader::new(cut, &output, Some(&catalog))
+                        .send_shard_jobs(&client, shard, None, running_count)
+                        .await
                 }
             }
         });
@@ -99,7 +106,7 @@ impl Client {
                     .map(Ok)
                     .try_for_each_concurrent(EXPORT_CONCURRENCY, async |(shard, status)| {
                         let running_count = running_counts.get(&shard).copied().unwrap_or(0);
-                        reader.send_shard_jobs(shard, Some(status.history_end), running_count).await?;
+                        reader.send_shard_jobs(&client, shard, Some(status.history_end), running_count).await?;
                         cut.send_request(shard, CutRequest::ReleaseJobs).await.map(drop)
                     })
                     .await?;
@@ -168,7 +175,7 @@ impl<'a> JobReader<'a> {
 
     /// Only its homes have the definition of a job of format version 1. The cut keeps them from purging it.
     async fn send_catalog(&self, client: &Client, version_1_jobs: &[JobNumber]) -> Result<()> {
-        self.send_shard_jobs(ShardId::METADATA, None, 0).await?;
+        self.send_shard_jobs(client, ShardId::METADATA, None, 0).await?;
         let incarnation = *self.incarnation.get().expect("the catalog has a page");
         for &job in version_1_jobs {
             if let Some(definition) = client.find_definition(job).await? {
@@ -191,6 +198,7 @@ impl<'a> JobReader<'a> {
     /// `saved_count` is the number of the shard's programs that `send_running_programs` has sent.
     async fn send_shard_jobs(
         &self,
+        client: &Client,
         shard: ShardId,
         history_end: Option<HistoryPosition>,
         saved_count: usize,
@@ -198,7 +206,7 @@ impl<'a> JobReader<'a> {
         let (mut next_cursor, mut running_count) = (Some(JobCursor { history_end, ..JobCursor::default() }), 0);
         while let Some(cursor) = next_cursor {
             let Response::Operations(OperationResponse::JobPage(mut page)) =
-                self.cut.send_request(shard, CutRequest::ReadJobs(cursor)).await?
+                self.request_page(client, shard, cursor).await?
             else {
                 return Err(ClientError::unexpected_response("a page of jobs"));
             };
@@ -213,6 +221,25 @@ impl<'a> JobReader<'a> {
             )));
         }
         Ok(())
+    }
+
+    /// Requests the page in `Client::get_backup_format_version`, which an activation may raise meanwhile.
+    async fn request_page(&self, client: &Client, shard: ShardId, cursor: JobCursor) -> Result<Response> {
+        if client.get_backup_format_version() < FORMAT_VERSION {
+            let refusal = match self.cut.send_request(shard, CutRequest::ReadJobs(cursor.clone())).await {
+                Err(error @ ClientError::Refused(RequestError::Invalid(_))) => error,
+                response => return response,
+            };
+            // The shard may learn of the activation before the nodes that report the map.
+            let deadline = Instant::now() + client.options().request_timeout;
+            while !client.is_version_active(FORMAT_VERSION).await? {
+                if Instant::now() >= deadline {
+                    return Err(refusal);
+                }
+                sleep(ACTIVATION_POLL_INTERVAL).await;
+            }
+        }
+        self.cut.send_request(shard, CutRequest::ReadVersion5Jobs(cursor)).await
     }
 
     async fn send_page(&self, mut page: JobPage) -> Result<()> {

@@ -20,7 +20,7 @@ use super::format::{
 };
 use super::stream::BackupBlock;
 use crate::environment::Random;
-use crate::{Client, ClientError, TaskStream, sync_directory_entry};
+use crate::{Client, ClientError, sync_directory_entry};
 
 /// The number of blocks that are compressed at a time.
 const COMPRESSION_CONCURRENCY: usize = 16;
@@ -32,10 +32,8 @@ impl Client {
         directory: PathBuf,
         on_progress: impl Fn(u64),
     ) -> Result<BackupCounts, ClientError> {
-        let format_version = self.choose_backup_format_version().await?;
-        let writer = BackupWriter::create(directory, format_version, self.map().data_shards().count())
-            .map_err(ClientError::Backup)?;
-        let outcome = writer.write_blocks(self.read_backup(), on_progress).await;
+        let writer = BackupWriter::create(directory).map_err(ClientError::Backup)?;
+        let outcome = writer.write_blocks(self, on_progress).await;
         outcome.map_err(|error| error.downcast().unwrap_or_else(ClientError::Backup))
     }
 }
@@ -69,15 +67,13 @@ impl DataFile {
 /// Holds a lock on the jobs file, which excludes other writers from the directory and ends with the process.
 struct BackupWriter {
     directory: PathBuf,
-    format_version: u32,
-    data_shard_count: usize,
     records: DataFile,
     jobs: DataFile,
 }
 
 impl BackupWriter {
     /// Replaces the files of an interrupted backup.
-    fn create(directory: PathBuf, format_version: u32, data_shard_count: usize) -> Result<Self> {
+    fn create(directory: PathBuf) -> Result<Self> {
         let [manifest_path, records_path, jobs_path] =
             [MANIFEST_FILE, RECORDS_FILE, JOBS_FILE].map(|name| directory.join(name));
         let refuse_existing = |path: &Path| {
@@ -107,15 +103,11 @@ impl BackupWriter {
         let records = DataFile::open(&records_path)?;
         records.file.set_len(0)?;
         jobs.file.set_len(0)?;
-        Ok(Self { directory, format_version, data_shard_count, records, jobs })
+        Ok(Self { directory, records, jobs })
     }
 
-    async fn write_blocks(
-        mut self,
-        blocks: TaskStream<BackupBlock>,
-        on_progress: impl Fn(u64),
-    ) -> Result<BackupCounts> {
-        let manifest = self.write_data_files(blocks, on_progress).await.inspect_err(|_| {
+    async fn write_blocks(mut self, client: &Client, on_progress: impl Fn(u64)) -> Result<BackupCounts> {
+        let manifest = self.write_data_files(client, on_progress).await.inspect_err(|_| {
             [RECORDS_FILE, JOBS_FILE].iter().for_each(|name| drop(fs_err::remove_file(self.directory.join(name))));
         })?;
         let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
@@ -128,12 +120,8 @@ impl BackupWriter {
         Ok(manifest.header.counts)
     }
 
-    async fn write_data_files(
-        &mut self,
-        blocks: TaskStream<BackupBlock>,
-        on_progress: impl Fn(u64),
-    ) -> Result<Manifest> {
-        let frames = blocks.into_stream().err_into::<anyhow::Error>().map_ok(async |block| {
+    async fn write_data_files(&mut self, client: &Client, on_progress: impl Fn(u64)) -> Result<Manifest> {
+        let frames = client.read_backup().into_stream().err_into::<anyhow::Error>().map_ok(async |block| {
             meshvm_formats::run_on_blocking_thread(|| Ok((compress_block(&block)?, block))).await?
         });
         let mut frames = pin!(frames.try_buffered(COMPRESSION_CONCURRENCY));
@@ -151,8 +139,10 @@ impl BackupWriter {
                 }
             }
         }
+        let (format_version, data_shard_count) =
+            (client.get_backup_format_version(), client.map().data_shards().count());
         Ok(Manifest {
-            header: BackupHeader::new(BackupId(Random.random()), self.format_version, self.data_shard_count, tally),
+            header: BackupHeader::new(BackupId(Random.random()), format_version, data_shard_count, tally),
             records_checksum: self.records.finish()?,
             jobs_checksum: self.jobs.finish()?,
         })

@@ -12,7 +12,7 @@ use meshvm_protocol::{
     JobRequest, JobResponse, LaunchSelection, OperationRequest, ProgramPath, ProgramResult, ProgramState, RequestError,
     Response, RestoreRequest, ShardId, ShardRequest, Status, SuspendedState, unpack,
 };
-use meshvm_vm::read_summary;
+use meshvm_vm::{Summary, read_summary};
 use twox_hash::XxHash3_64;
 
 use crate::admin::backup::StoredBackup;
@@ -41,9 +41,13 @@ impl ProgramHashes {
     }
 }
 
-fn count_state_writes(state: &SuspendedState) -> Result<u64> {
+pub(super) fn read_summary_field<T>(state: &SuspendedState, select_field: fn(Summary<'_>) -> T) -> Result<T> {
     let image = unpack(&state.packed_image, IMAGE_BYTES_MAX).map_err(|error| ClientError::Backup(error.into()))?;
-    Ok(read_summary(&image).map_err(|error| ClientError::Backup(error.into()))?.usage.write_count)
+    read_summary(&image).map(select_field).map_err(|error| ClientError::Backup(error.into()))
+}
+
+fn count_state_writes(state: &SuspendedState) -> Result<u64> {
+    read_summary_field(state, |summary| summary.usage.write_count)
 }
 
 fn count_child_writes(state: ChildState) -> Result<u64> {

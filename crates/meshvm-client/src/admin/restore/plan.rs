@@ -1,8 +1,15 @@
 //! Decides whether a restore continues an earlier one, loads jobs and records, loads only records, or is refused.
 
-use meshvm_protocol::{BackupId, RequestError, RestorePhase, RestoreRun, RestoreScope, RestoreStatus};
+use std::pin::pin;
+
+use futures_util::TryStreamExt;
+use meshvm_protocol::{
+    BackupId, ChildState, INSTALLED_CLUSTER_VERSION, JobEntry, OLDEST_CLUSTER_VERSION, ProgramState, RequestError,
+    RestorePhase, RestoreRun, RestoreScope, RestoreStatus, get_vm_version,
+};
 
 use super::RestoreSource;
+use super::comparison::read_summary_field;
 use crate::admin::backup::{Backup, BackupContent, BackupCounts, BackupHeader, VerifiedBackup};
 use crate::{Client, ClientError, Result};
 
@@ -77,7 +84,33 @@ impl Client {
                  upgrade` first"
             )));
         }
+        self.refuse_later_vm_version(backup).await?;
         self.choose_run(header.id, Some((backup, header)), may_overwrite, on_notice).await
+    }
+
+    /// Until the activation, a node may return to the previous release, which would fail a program with such a state.
+    async fn refuse_later_vm_version(&self, backup: &impl RestoreSource) -> Result<()> {
+        if self.is_version_active(INSTALLED_CLUSTER_VERSION).await? {
+            return Ok(());
+        }
+        let mut blocks = pin!(backup.read_job_blocks());
+        while let Some(block) = blocks.try_next().await? {
+            for entry in block {
+                let (JobEntry::Program(_, ProgramState::Suspended { state, .. })
+                | JobEntry::Child(_, _, ChildState::Suspended(state))) = entry
+                else {
+                    continue;
+                };
+                let vm_version = read_summary_field(&state, |summary| summary.vm_version)?;
+                if vm_version > get_vm_version(OLDEST_CLUSTER_VERSION) {
+                    return Err(ClientError::InvalidArgument(format!(
+                        "the backup has a program of VM version {vm_version}, which the cluster has not activated; run \
+                         `meshvm cluster upgrade` first"
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// `backup` is `None` for format version 1.

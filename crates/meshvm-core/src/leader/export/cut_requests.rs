@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{BATCH_BYTES, CutId, CutRequest, CutStatus, OperationResponse, RequestError, Response, ShardId};
+use meshvm_protocol::{
+    BATCH_BYTES, CLUSTER_VERSION_5, CutId, CutRequest, CutStatus, OperationResponse, RequestError, Response, ShardId,
+};
 
 use super::job_pages::read_job_page;
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{Result, create_busy_error};
 use crate::io::{NEXT_TICK, RequestId, Timestamp};
-use crate::leader::failure::Failure;
+use crate::leader::failure::{Failure, create_invalid_failure};
 use crate::leader::records::{check_cursor, measure_record};
 use crate::leader::tail::{Cuts, StoredRestore, Tail, read_cut_page, refuse_during_restore};
 use crate::state::Shard;
@@ -109,7 +111,20 @@ fn handle_cut_request(
             );
             return Ok(None);
         }
-        (CutRequest::ReadJobs(cursor), Some(clock)) if tail.get_cuts().has_readable_jobs(id) => {
+        // A backup reads a shard's jobs after the states of its programs, so this refusal covers those too.
+        (CutRequest::ReadJobs(_), _) if context.cluster_version >= CLUSTER_VERSION_5 => {
+            return Err(create_invalid_failure(format!(
+                "the cluster has version {}, whose jobs a backup of format version 4 cannot hold; upgrade the client",
+                context.cluster_version
+            )));
+        }
+        (CutRequest::ReadVersion5Jobs(_), _) if context.cluster_version < CLUSTER_VERSION_5 => {
+            let reason = format!("cluster version {CLUSTER_VERSION_5} is not active");
+            return Err(Failure::Immediate(create_busy_error(reason)));
+        }
+        (CutRequest::ReadJobs(cursor) | CutRequest::ReadVersion5Jobs(cursor), Some(clock))
+            if tail.get_cuts().has_readable_jobs(id) =>
+        {
             let (page, bytes) = read_job_page(clock, cursor, status.history_end, shard, context)?;
             tail.respond_after_commit(
                 request_id,
@@ -119,7 +134,7 @@ fn handle_cut_request(
             );
             return Ok(None);
         }
-        (CutRequest::Read { .. } | CutRequest::ReadJobs(_), _) => {
+        (CutRequest::Read { .. } | CutRequest::ReadJobs(_) | CutRequest::ReadVersion5Jobs(_), _) => {
             return Err(Failure::Confirmed(RequestError::CutClosed(shard.id)));
         }
         // Not `Busy`, because the client would wait with the cut open on other shards.

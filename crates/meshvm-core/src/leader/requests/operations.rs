@@ -17,7 +17,10 @@ use crate::store::Memtable;
 
 pub(super) fn get_admission(request: &OperationRequest) -> Admission {
     match request {
-        OperationRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_))
+        OperationRequest::Cut(
+            _,
+            CutRequest::Read { .. } | CutRequest::ReadJobs(_) | CutRequest::ReadVersion5Jobs(_),
+        )
         | OperationRequest::CutTransfers(..) => Admission::DISK,
         OperationRequest::Cut(..) | OperationRequest::Restore(_, RestoreRequest::GetStatus) => Admission::default(),
         OperationRequest::Restore(..) => Admission::DATA_ACCESS,

@@ -182,7 +182,9 @@ async fn upload_cut(coordinator: &Coordinator, cut: &StoredCut, plan: &Plan) -> 
         let job_files = [running.files, home.files].concat();
         shards.push(ShardFiles { node: records.node, runs: records.runs, job_files, launch_file_count });
     }
-    let format_version = coordinator.client.choose_backup_format_version().await?;
+    // The tasks have read their pages with the clients of other nodes, which may know of an activation.
+    coordinator.client.fetch_committed_map().await?;
+    let format_version = coordinator.client.get_backup_format_version();
     Ok(Manifest {
         header: BackupHeader::new(BackupId(coordinator.operation.nonce.max(1)), format_version, shards.len(), tally),
         created_at_ms: coordinator.operation.started_at_ms,

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use meshvm_client::{Client, ClientError, RecoveryClient};
 use meshvm_protocol::{
-    Epoch, JobPhase, NodeId, OperationKind, RecoveryError, RecoveryPlan, RequestError, ShardId, StorageUrl,
+    Epoch, Incarnation, JobPhase, NodeId, OperationKind, RecoveryError, RecoveryPlan, RequestError, ShardId, StorageUrl,
 };
 use meshvm_transport::hash_token;
 use serde::Serialize;
@@ -90,6 +90,14 @@ impl fmt::Display for ShardReport {
     }
 }
 
+impl fmt::Display for OperationReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, kind, url } = self;
+        let (id, url) = (id.escape_debug(), url.as_ref().map(|url| format!(" of {url}")).unwrap_or_default());
+        write!(formatter, "operation {id}: the {kind}{url} is ended; its outcome is unknown, and no file was deleted")
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.shards.iter().try_for_each(|shard| writeln!(formatter, "{shard}"))?;
@@ -101,13 +109,7 @@ impl fmt::Display for Report {
                 "job {id}: {finished_count} results; the outcome of {bound}{unknown_count} programs is unknown"
             )?;
         }
-        for OperationReport { id, kind, url } in &self.operations {
-            let (id, url) = (id.escape_debug(), url.as_ref().map(|url| format!(" of {url}")).unwrap_or_default());
-            writeln!(
-                formatter,
-                "operation {id}: the {kind}{url} is ended; its outcome is unknown, and no file was deleted"
-            )?;
-        }
+        self.operations.iter().try_for_each(|operation| writeln!(formatter, "{operation}"))?;
         if self.restarted_feed_count > 0 {
             writeln!(formatter, "The feeds begin again here, and their earlier cursors are invalid.")?;
         }
@@ -200,11 +202,33 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
 async fn create_plan(transport: &RecoveryClient) -> Result<RecoveryPlan> {
     let deadline = transport.deadline.min(Instant::now() + ELECTION_TIMEOUT);
     loop {
-        match RecoveryPlan::create(transport, transport.client.map().clone()).await {
+        let checked_plan = async {
+            let plan = RecoveryPlan::create(transport, transport.client.map().clone()).await?;
+            plan.check_catalog_release(transport).await.map(|()| plan)
+        };
+        match checked_plan.await {
             Err(RecoveryError::ShardNotReady { .. }) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+            Err(error @ RecoveryError::NothingToRecover) => {
+                bail!("{error}{}", describe_earlier_recoveries(&transport.client).await)
+            }
             plan => return Ok(plan?),
         }
     }
+}
+
+/// A command that is killed after it has restarted shard 0 has completed the recovery, but has printed no report.
+async fn describe_earlier_recoveries(client: &Client) -> String {
+    if Incarnation::from_number(client.map().version) == Incarnation::default() {
+        return String::new();
+    }
+    let operation_lines = match list_ended_operations(client, Some(Epoch(0))).await {
+        Ok(operations) => operations.iter().map(|operation| format!("\n  {operation}")).collect(),
+        Err(error) => format!("\n  its operations are not listed, because {error}"),
+    };
+    format!(
+        "\nAn earlier recovery has restarted shard 0, which turns the retention of jobs off; check `meshvm job retention`, \
+         `meshvm location list` and `meshvm feed list`{operation_lines}"
+    )
 }
 
 async fn list_ended_operations(client: &Client, catalog_epoch: Option<Epoch>) -> Result<Vec<OperationReport>> {
