@@ -454,3 +454,43 @@ It called the audit's own comparisons, so it excused whatever those missed. It n
 found [B1560](../bugs/B1560-audit-misses-an-overtaken-transfer.md). It still takes a replica's floor, and what a node has logged, from the core.
 
 A rollback without evidence no longer excuses an exceeded budget or an unhealthy node. It still excuses the other promises in every shard, because a repeated program carries its effects everywhere.
+
+### The last changes for cluster version 5
+
+| Change | Verdict |
+|---|---|
+| `full_disk_deletions.rs` leaves an eighth of the reserve instead of a tenth | Accepted. The simulated pages have doubled, so fewer of them are free. |
+| `checkpoint-ignores-copied-pages` is deleted | Less strict, and not restored. Its test had missed it. Two planted bugs remove the whole measurement instead, so none shows that a test needs the copied pages. |
+| The simulator damages no log before a partial checkpoint | Narrower. A real start reports such a loss as damage, for which `WipeDisk` stands. |
+| `stale_confirmation_in_one_rejoin_answer_…` waits for generation 1 | Accepted. It is exact, and the assertions are the same. |
+| Two tests of lost retries expect `unknown` and a refusal | Accepted. They had asserted a retry that could repeat lost writes. |
+| `request_kinds` exempts `CloseSeries` and `LowerFloor` | Accepted. Each exemption names the test that sends the request. |
+
+### The planted bugs
+
+Of 467 planted bugs, 421 were caught, on three commits shortly before this one. The machine was overloaded, so a bug without a named test got only 16 to 48 seeds, and the run is incomplete.
+No test or seed that caught a bug failed without it.
+
+| Planted bug | Defect | Repair |
+|---|---|---|
+| `sync-marker-is-not-synced` | It called a method that had become private, and broke the shared build. `--edits-only` cannot notice that. | It calls the public method. |
+| `invalid-header-counts-as-intact` | It edited a value that the fix of B720 overwrites. | It edits the deciding line. |
+| `partly-merged-deltas-are-not-marked` | It named a test that no longer depends on the mark. | It names the test of an interrupted merge. |
+| `audit-ignores-contradictions`, `changes-precede-decisions` | The seeds that ran missed them. | Each has a test that constructs its order. |
+
+These were not caught by their few seeds, which does not show that the default of 20,000 would miss them:
+
+`join-lost-in-failover`, `restored-child-runs-again`, `restored-child-starts-again`, `call-returns-a-replaced-result-during-a-deletion`,
+`trace-reports-a-replaced-result-during-a-deletion`, `profile-omits-the-programs-of-a-deleted-job`, `inline-fold-overlaps-a-worker`, `final-fold-omits-kept-values`,
+`worker-result-not-validated`, `worker-writes-not-validated`, `parked-stops-never-resume`, `atomic-wound-answered-before-commit`, `atomic-plain-stops-ignore-locks`,
+`atomic-delegate-ignores-locks`, `delegate-copy-outlives-a-file`, `equal-keys-ignore-their-split`, `import-installs-before-its-decision`,
+`import-reports-the-guessed-line`, `separate-retry-without-writes-loses-its-origin`, `copy-of-a-cancellation-counts`, `pin-without-checkpoint`, `export-ignores-images`,
+`export-keeps-files-of-lost-cut`, `shared-input-not-verified`, `delegate-predecessor-not-checked`, `delegate-delta-without-base`, `delegate-forwards-another-run`,
+`delegate-renewal-never-expires`, `cache-used-without-refresh`, `cache-refresh-serves-later-hops`, `input-part-taken-for-the-whole`, `predicted-parts-of-another-program`,
+`input-part-of-another-home`, `input-cache-never-swept`, `read-without-quorum`, `snapshot-acknowledged-before-checkpoint`, `learner-admitted-without-nonce`,
+`follower-keeps-old-configuration`, `purge-drops-cancellations`, `old-release-continues`, `audit-ignores-old-disks`.
+
+These were added after the last build, and did not run:
+
+`checkpoint-is-not-measured`, `deletion-is-not-divided`, `entry-awaits-a-checkpoint-that-is-not-due`, `origin-without-a-write-never-counts`,
+`restarted-shards-show-that-no-retry-is-lost`.
