@@ -410,6 +410,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1520: a prune deletes files that the backup or the restore of another cluster needs](bugs/B1520-clusters-that-share-a-backup-url.md)
 - [B1521: a restore point with very many files refuses all later backups](bugs/B1521-large-restore-point-refuses-backups.md)
 - [B1522: a prune syncs none of its deletions](bugs/B1522-prune-syncs-no-deletion.md)
+- [B1523: A restore that fails after it has begun to write deletes its pin](bugs/B1523-failed-restore-deletes-its-pin.md)
 - [B153: a footer that counted no rows imported none](bugs/B153-parquet-zero-row-footer.md)
 - [B154: enum members, int keys and empty filters selected something else](bugs/B154-python-enum-arguments.md)
 - [B1540: `job changes` omits a part of a committed atomic program](bugs/B1540-changes-omit-a-committed-atomic-program.md)

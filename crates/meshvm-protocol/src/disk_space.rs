@@ -44,7 +44,7 @@ impl DiskSpace {
 
     /// The free bytes that `usage` must leave.
     pub fn get_threshold(self, usage: SpaceUse) -> u64 {
-        let byte_count = self.reserve_bytes / 64 * usage as u64;
+        let byte_count = self.reserve_bytes.saturating_mul(usage as u64) / 64;
         if usage == SpaceUse::Deletion { byte_count.min(DELETION_THRESHOLD_BYTES_MAX) } else { byte_count }
     }
 

@@ -5,8 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use meshvm_admin::wait_until;
-use serde_json::json;
+use serde_json::{Value, json};
 
+use crate::Bank;
 use crate::support::TIMEOUT;
 use crate::url_backups::{Location, read_files};
 
@@ -41,6 +42,42 @@ fn restore_points_with_one_number_are_kept_together_and_share_no_file_with_a_lat
     assert_eq!(location.run_json(&bank, "backup prune --keep 1")["deleted_restore_points"], expected_ids);
 }
 
+/// Returns the command, once its operation has verified the files of the restore point `id`.
+fn start_verified_restore(location: &Location, target: &Bank, id: &Value, operation_id: &str) -> String {
+    let command = format!("restore --overwrite --at {} --operation-id {operation_id}", id.as_str().unwrap());
+    location.run_json(target, &format!("{command} --detach"));
+    let has_verified = || {
+        let progress = target.runtime.block_on(target.client.read_operation(operation_id))?.progress;
+        Ok(progress.step == "verification" && progress.finished_task_count == progress.task_count)
+    };
+    wait_until("the restore has verified the files", TIMEOUT, has_verified).unwrap();
+    command
+}
+
+#[test]
+fn prune_keeps_the_restore_point_of_an_incomplete_restore_until_its_repeat() {
+    let location = Location::create();
+    let (target, other) = (location.start_cluster(1), location.start_cluster(1));
+    target.import_parcels(0..100, 0);
+    let id = location.run_json(&target, "backup")["restore_point"].clone();
+    target.import_parcels(0..100, 1);
+    target.start_endless_service();
+    start_verified_restore(&location, &target, &id, "failed");
+    let files = read_files(location.0.path()).into_iter().filter(|(path, _)| path.extension().unwrap() == "records");
+    let files = Vec::from_iter(files);
+    files.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    target.run_command("job cancel service").assert_success();
+    target.run_command("operation status failed --wait");
+    assert!(target.test.cluster.get_health().to_string().contains("incomplete restore"));
+    files.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+
+    location.run_json(&other, "backup");
+    assert_eq!(location.run_json(&other, "backup prune --keep 1")["deleted_restore_points"], json!([]));
+    location.run_json(&target, &format!("restore --overwrite --at {}", id.as_str().unwrap()));
+    assert_eq!(target.run_command("get parcel/0 00000").assert_success().parse_json()["version"], 0);
+    assert_eq!(location.run_json(&other, "backup prune --keep 1")["deleted_restore_points"], json!([id]));
+}
+
 #[test]
 fn prune_keeps_the_restore_point_that_another_cluster_is_restoring() {
     let location = Location::create();
@@ -50,16 +87,7 @@ fn prune_keeps_the_restore_point_that_another_cluster_is_restoring() {
     target.import_parcels(0..100, 1);
     // A restore waits for this job after it has verified the files, and before it loads them.
     target.start_endless_service();
-    let start_restore = |operation_id: &str| {
-        let command = format!("restore --overwrite --at {} --operation-id {operation_id}", id.as_str().unwrap());
-        location.run_json(&target, &format!("{command} --detach"));
-        let has_verified = || {
-            let progress = target.runtime.block_on(target.client.read_operation(operation_id))?.progress;
-            Ok(progress.step == "verification" && progress.finished_task_count == progress.task_count)
-        };
-        wait_until("the restore has verified the files", TIMEOUT, has_verified).unwrap();
-        command
-    };
+    let start_restore = |operation_id| start_verified_restore(&location, &target, &id, operation_id);
     start_restore("cancelled");
     target.run_command("operation cancel cancelled").assert_success();
     let command = start_restore("completed");

@@ -11,9 +11,16 @@ use crate::error::{Error, Result};
 use crate::store::Store;
 
 const PIN_SUFFIX: &str = ".pin";
+/// Its output is the part of a pin's name that identifies the cluster.
+const OWNER_STEP: &str = "pin owner";
 
-fn get_pin_name(coordinator: &Coordinator, point: PointId) -> String {
-    format!("{POINT_DIRECTORY}/{point}.{:016x}{PIN_SUFFIX}", coordinator.operation.nonce)
+async fn identify_cluster(coordinator: &Coordinator) -> Result<String> {
+    let map = coordinator.client.fetch_map().await?;
+    Ok(format!(".{:016x}-", map.founding.map_or(map.cluster_id.0, |founding| founding.0)))
+}
+
+fn get_pin_name(coordinator: &Coordinator, point: PointId, owner: &str) -> String {
+    format!("{POINT_DIRECTORY}/{point}{owner}{:016x}{PIN_SUFFIX}", coordinator.operation.nonce)
 }
 
 /// Returns the restore point and the name of each pin.
@@ -37,10 +44,11 @@ fn ignore_storage_error(coordinator: &Coordinator, outcome: Result<()>) -> Resul
     }
 }
 
-/// Returns the manifest of `point`, whose files stay until `unpin_point`.
+/// Returns the manifest of `point`, whose files stay until `unpin_point` or `unpin_all_points`.
 pub(super) async fn pin_point(coordinator: &Coordinator, point: PointId) -> Result<Manifest> {
     let (store, manifest_name) = (coordinator.get_store()?, point.get_manifest_name());
-    let pin_name = get_pin_name(coordinator, point);
+    let owner: String = coordinator.run_step(OWNER_STEP, identify_cluster(coordinator)).await?;
+    let pin_name = get_pin_name(coordinator, point, &owner);
     let create_prune_error =
         || Error::permanent(format!("{} has been deleted meanwhile", store.describe_object(&manifest_name)));
     let write_pin = async {
@@ -56,6 +64,18 @@ pub(super) async fn pin_point(coordinator: &Coordinator, point: PointId) -> Resu
 }
 
 pub(super) async fn unpin_point(coordinator: &Coordinator, point: PointId) -> Result<()> {
-    let outcome = coordinator.get_store()?.delete(&[get_pin_name(coordinator, point)]).await;
+    let Some(owner) = coordinator.read_step::<String>(OWNER_STEP).await? else { return Ok(()) };
+    let outcome = coordinator.get_store()?.delete(&[get_pin_name(coordinator, point, &owner)]).await;
     ignore_storage_error(coordinator, outcome)
+}
+
+/// Also deletes the pins that the cluster's failed restores have kept for their repeat.
+pub(super) async fn unpin_all_points(coordinator: &Coordinator) -> Result<()> {
+    let Some(owner) = coordinator.read_step::<String>(OWNER_STEP).await? else { return Ok(()) };
+    let store = coordinator.get_store()?;
+    let delete_pins = async {
+        let names = list_pins(store).await?.into_iter().map(|(_, name)| name).filter(|name| name.contains(&owner));
+        store.delete(&Vec::from_iter(names)).await
+    };
+    ignore_storage_error(coordinator, delete_pins.await)
 }

@@ -16,7 +16,7 @@ use meshvm_protocol::{
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::pins::{pin_point, unpin_point};
+use super::pins::{pin_point, unpin_all_points, unpin_point};
 use super::point::{Manifest, PointId, Runs, ShardFiles, StoredFile, create_no_point_error, list_points};
 use super::record_merge::{copy_records, list_overlapping_shards};
 use crate::coordinator::Coordinator;
@@ -184,11 +184,15 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<RestoreSumma
     let (run, notice) = coordinator.run_step("run", choose_run).await?;
     coordinator.commit().await?;
     let counts = client.run_restore(&reader, manifest.header.counts, run).await.map_err(unwrap_error)?;
-    unpin_point(coordinator, point).await?;
+    unpin_all_points(coordinator).await?;
     Ok(RestoreSummary { restore_point: point.to_string(), counts, notice })
 }
 
 pub(crate) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
+    // The cluster may have an incomplete restore, which only this restore point can complete.
+    if coordinator.operation.is_committed {
+        return Ok(());
+    }
     let Some(point) = coordinator.read_step(POINT_STEP).await? else { return Ok(()) };
     unpin_point(coordinator, point).await
 }
