@@ -30,6 +30,12 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(0.02)
 
 
+def mark_open_bug(message_pattern: str, error_type: type[Exception] = AssertionError) -> pytest.MarkDecorator:
+    """Expect a test to raise `error_type` with `message_pattern`. Any other outcome, also a success, fails it."""
+    expected_error = pytest.RaisesExc(error_type, match=message_pattern)
+    return pytest.mark.xfail(strict=True, raises=expected_error, reason="see docs/known-issues.md")
+
+
 @pytest.fixture(scope="module")
 def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartCluster]:
     """Yield a function that starts nodes with further options of `cluster up`, and returns their descriptions."""

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import StartCluster, find_executable, wait_until
+from conftest import StartCluster, find_executable, mark_open_bug, wait_until
 from playwright.sync_api import Locator, Page, Route, expect, sync_playwright
 
 from meshvm import Client
@@ -579,3 +579,39 @@ def test_job_shows_its_combined_value_or_the_error(page: Page, address: str, tmp
         list(Client(address).run(tmp_path / "sum.py", inputs, job_id=f"combined-{job_id}", combine=True))
         page.goto(f"http://{address}/#job=combined-{job_id}")
         expect(page.locator("#job-combined")).to_contain_text(expected)
+
+
+@mark_open_bug("the value is truncated without a notice")
+def test_long_combined_value_is_complete_or_names_its_command(page: Page, address: str, tmp_path: Path) -> None:
+    path = tmp_path / "top.py"
+    path.write_text("def main(_): return ['x' * 120] * 99 + ['last entry']\ndef combine(left, right): return left")
+    list(Client(address).run(path, input=0, job_id="long-value", combine=True))
+    page.goto(f"http://{address}/#job=long-value")
+    expect(page.locator("#job-combined")).to_contain_text("Combined value")
+    text = page.locator("#job-combined").inner_text()
+    assert "last entry" in text or "job results" in text, "the value is truncated without a notice"
+
+
+@mark_open_bug("white space is collapsed")
+def test_ids_that_differ_in_white_space_are_rendered_differently(page: Page, address: str, program: Path) -> None:
+    ids = ["missing a", "missing  a"]
+    list(Client(address).run(program, create_inputs(ids), job_id="white-space"))
+    page.goto(f"http://{address}/")
+    find_job_row(page, "white-space").get_by_role("link", name="2 failed").click()
+    links = page.locator("details[open] a")
+    expect(links).to_have_count(2)
+    assert set(links.all_inner_texts()) == set(ids), "white space is collapsed"
+
+
+@mark_open_bug("the error of combine is missing")
+def test_error_of_combine_is_shown_beside_a_failed_program(page: Page, address: str, tmp_path: Path) -> None:
+    path = tmp_path / "sum.py"
+    path.write_text("def main(number): return 1 // number\ndef combine(left, right): raise OverflowError('total')")
+    # With more programs than shards, some shard calls `combine`.
+    inputs = [{"id": str(number), "input": number} for number in range(40)]
+    results = list(Client(address).run(path, inputs, job_id="two-failures", combine=True))
+    assert "OverflowError" in repr(results), results
+    page.goto(f"http://{address}/#job=two-failures")
+    # The page renders the combined value before the groups of results.
+    expect(page.locator("summary").first).to_contain_text("1 failed: ZeroDivisionError")
+    assert "OverflowError" in page.locator("#job").inner_text(), "the error of combine is missing"

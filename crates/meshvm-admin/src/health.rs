@@ -384,6 +384,32 @@ mod tests {
         assert!(!health.is_available && health.to_string().contains(expected), "{health}");
     }
 
+    /// Expected to fail: see docs/known-issues.md.
+    #[test]
+    #[should_panic(expected = "the recovering replica counts for a quorum")]
+    fn loss_of_a_domain_stalls_the_shards_whose_third_replica_is_recovering() {
+        let mut map = create_map();
+        map.members.iter_mut().for_each(|(node, member)| member.failure_domain = format!("zone-{node}"));
+        let statuses = create_statuses([Some((Leader, 2)), Some((Follower, 2)), Some((Recovering, 0))]);
+        let domains = ClusterHealth::assess(&map, statuses).failure_domains;
+        let stalled_shard_counts = Vec::from_iter(domains.iter().map(|domain| domain.stalled_shard_count));
+        assert_ne!(stalled_shard_counts, [0, 0, 0], "the recovering replica counts for a quorum");
+        assert_eq!(stalled_shard_counts, [2, 2, 0]);
+    }
+
+    /// Expected to fail: see docs/known-issues.md.
+    #[test]
+    #[should_panic(expected = "followers without disk space count for a quorum")]
+    fn leader_whose_followers_have_no_disk_space_is_stalled() {
+        let mut statuses = create_statuses([Some((Leader, 2)), Some((Follower, 2)), Some((Follower, 2))]);
+        for (&node, status) in statuses.iter_mut().skip(1) {
+            let full_disk = meshvm_protocol::FullDisk { node, free_bytes: 0, reserve_bytes: 64 << 20 };
+            status.as_mut().unwrap().full_disk = Some(full_disk);
+        }
+        let health = ClusterHealth::assess(&create_map(), statuses);
+        assert!(!health.is_available, "followers without disk space count for a quorum");
+    }
+
     #[test]
     fn a_replica_has_caught_up_once_it_has_the_entries_of_the_previous_poll() {
         let mut health = assess_roles([Some((Leader, 2)), Some((Follower, 2)), Some((Follower, 2))]);

@@ -247,3 +247,27 @@ fn recovery_does_not_bring_back_a_retention_that_was_turned_off() {
     assert_eq!(bank.run_command("job retention --json").parse_json(), json!({"retention_seconds": null}));
     assert_eq!(bank.run_command("job retention 1d --json").parse_json(), json!({"retention_seconds": 86_400}));
 }
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the removed location has returned")]
+fn recovery_does_not_bring_back_a_removed_location() {
+    let (bank, location) = (Bank::start_six_nodes(), Location::create());
+    bank.run_command(&format!("location add withdrawn {}", location.get_url())).assert_success();
+    bank.roll_back_catalog(|| _ = bank.run_command("location remove withdrawn").assert_success());
+    bank.run_command(RECOVER).assert_success();
+    let locations = bank.run_command("location list --json").assert_success().parse_json_lines();
+    assert!(!json!(locations).to_string().contains("withdrawn"), "the removed location has returned");
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the deleted feed has returned")]
+fn recovery_does_not_bring_back_a_deleted_feed() {
+    let bank = Bank::start_six_nodes();
+    bank.run_command("feed create billing").assert_success();
+    bank.roll_back_catalog(|| _ = bank.run_command("feed delete billing").assert_success());
+    bank.run_command(RECOVER).assert_success();
+    let feeds = bank.run_command("feed list --json").assert_success().parse_json_lines();
+    assert!(!json!(feeds).to_string().contains("billing"), "the deleted feed has returned");
+}

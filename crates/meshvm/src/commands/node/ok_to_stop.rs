@@ -96,12 +96,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn silent_target_of_a_move_counts_as_a_voter() {
-        let (shard, voters) = (ShardId(1), [1, 2, 3].map(NodeId));
-        let configuration = Configuration { version: 0, entry: (Epoch(0), 0), plan_version: 0, voters, joiner: None };
-        let replicas = ReplicaSet { configuration, target: [1, 2, 4].map(NodeId), plan_version: 1 };
-        let replica = ReplicaStatus {
+    fn create_follower(shard: ShardId) -> ReplicaStatus {
+        ReplicaStatus {
             shard,
             role: ReplicaRole::Follower,
             epoch: Epoch(1),
@@ -112,12 +108,30 @@ mod tests {
             incarnation: Default::default(),
             is_unconfirmed: false,
             problem: None,
-        };
-        let voter_status = NodeStatus { replicas: vec![replica], ..Default::default() };
+        }
+    }
+
+    #[test]
+    fn silent_target_of_a_move_counts_as_a_voter() {
+        let (shard, voters) = (ShardId(1), [1, 2, 3].map(NodeId));
+        let configuration = Configuration { version: 0, entry: (Epoch(0), 0), plan_version: 0, voters, joiner: None };
+        let replicas = ReplicaSet { configuration, target: [1, 2, 4].map(NodeId), plan_version: 1 };
+        let voter_status = NodeStatus { replicas: vec![create_follower(shard)], ..Default::default() };
         for (target_status, expected) in [(Some(&NodeStatus::default()), &[][..]), (None, &["node 4 does not answer"])]
         {
             let get_status = |node| if voters.contains(&node) { Some(&voter_status) } else { target_status };
             assert_eq!(list_problems(shard, &replicas, NodeId(1), get_status), expected);
         }
+    }
+
+    /// Expected to fail: see docs/known-issues.md.
+    #[test]
+    #[should_panic(expected = "a peer without disk space counts for a quorum")]
+    fn peer_without_disk_space_prevents_a_stop() {
+        let (shard, node) = (ShardId(1), NodeId(3));
+        let full_disk = Some(meshvm_protocol::FullDisk { node, free_bytes: 0, reserve_bytes: 64 << 20 });
+        let status = NodeStatus { replicas: vec![create_follower(shard)], full_disk, ..Default::default() };
+        let problem = describe_problem(shard, node, &[NodeId(2), node], Some(&status));
+        assert!(problem.is_some(), "a peer without disk space counts for a quorum");
     }
 }
