@@ -3,13 +3,14 @@
 import re
 import socket
 import subprocess
+from collections.abc import Iterator
 from concurrent import futures
 from contextlib import ExitStack, closing
 from http.client import IncompleteRead
 from pathlib import Path
 
 import pytest
-from conftest import StartCluster, find_executable, wait_until
+from conftest import StartCluster, find_executable, mark_open_bug, wait_until
 from test_http_schema import Api
 
 from meshvm import Client, MeshvmError, Partitions
@@ -35,7 +36,9 @@ def admin(address: str, credentials: Path) -> Client:
     return Client(address, credentials=credentials)
 
 
-def test_empty_founder_does_not_call_a_valid_token_revoked(credentials: Path, tmp_path: Path) -> None:
+@pytest.fixture
+def empty_founder_address(credentials: Path, tmp_path: Path) -> Iterator[str]:
+    """Yield the address of a new node whose peers never answer."""
     with ExitStack() as probes:
         ports = [probes.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(2)]
         with socket.create_server(("127.0.0.1", 0)) as probe:
@@ -45,17 +48,32 @@ def test_empty_founder_does_not_call_a_valid_token_revoked(credentials: Path, tm
         node = subprocess.Popen([find_executable(), "node", "start", f"--credentials={credentials}", *arguments])
         probes.callback(node.wait)
         probes.callback(node.kill)
+        wait_until(lambda: get_http_status(own_address, credentials, {}) == 401)
+        yield own_address
 
-        def get_status(headers: dict[str, str]) -> int | None:
-            with closing(Api(own_address, credentials).open_connection()) as connection:
-                try:
-                    connection.request("GET", "/v1/jobs", headers=headers)
-                except ConnectionRefusedError:
-                    return None
-                return connection.getresponse().status
 
-        wait_until(lambda: get_status({}) == 401)
-        assert get_status({"Authorization": "Bearer a-token-that-its-peers-may-know"}) == 503
+def get_http_status(address: str, credentials: Path, headers: dict[str, str]) -> int | None:
+    with closing(Api(address, credentials).open_connection()) as connection:
+        try:
+            connection.request("GET", "/v1/jobs", headers=headers)
+        except ConnectionRefusedError:
+            return None
+        return connection.getresponse().status
+
+
+def test_empty_founder_does_not_call_a_valid_token_revoked(credentials: Path, empty_founder_address: str) -> None:
+    headers = {"Authorization": "Bearer a-token-that-its-peers-may-know"}
+    assert get_http_status(empty_founder_address, credentials, headers) == 503
+
+
+@mark_open_bug("the handshake refuses the token")
+def test_empty_founder_does_not_refuse_a_valid_token_in_a_handshake(
+    credentials: Path, empty_founder_address: str
+) -> None:
+    token = "a-token-that-its-peers-may-know"
+    with pytest.raises(MeshvmError) as error:
+        Client(empty_founder_address, credentials=credentials, token=token).list_jobs()
+    assert "not this cluster's token" not in str(error.value), "the handshake refuses the token"
 
 
 def test_upgrade_needs_the_admin_role(admin: Client, address: str, credentials: Path) -> None:
