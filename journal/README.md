@@ -396,6 +396,12 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B147: A directory that returns after a recovery stalls the cluster](bugs/B147-directory-returns-after-recovery.md)
 - [B1470: the Parquet output of a combined value had no shape column](bugs/B1470-combined-value-without-shape.md)
 - [B1471: a row of `--inputs URL` ran twice with another scale of its decimal id](bugs/B1471-converted-ids-of-a-url.md)
+- [B1472: during a rolling upgrade, the empty cells of one CSV column became both `""` and `null`](bugs/B1472-two-csv-conversions-in-one-import.md)
+- [B1473: one partition of an incomplete Spark table was imported with rows missing](bugs/B1473-partition-of-an-unfinished-table.md)
+- [B1474: a job over several CSV files could not be continued after the upgrade](bugs/B1474-csv-job-not-continued-after-upgrade.md)
+- [B1475: ordinary directories were refused as tables of Databricks or Iceberg](bugs/B1475-ordinary-directories-refused-as-tables.md)
+- [B1476: every import of a `file://` URL failed on clones of one disk image](bugs/B1476-file-url-on-cloned-machines.md)
+- [B1477: `import - < rows.jsonl.gz` failed without a writable `TMPDIR`](bugs/B1477-redirected-gzip-needs-tmpdir.md)
 - [B148: a failed export replaced the previous one with a valid part](bugs/B148-failed-export-replaces-file.md)
 - [B149: flat JSON Lines and tables accepted mixed currencies](bugs/B149-flat-rows-mix-currencies.md)
 - [B150: the command that ended last lost its output](bugs/B150-output-of-later-run-lost.md)

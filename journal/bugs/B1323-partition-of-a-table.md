@@ -8,3 +8,4 @@
 - **Other callers:** The client, `file://` and buckets share `DirectoryListing::check_files`, and differ only in their `FileTree`.
 - **Cost:** Three listings of one page for each level of a URL. A table whose root is outside the location, or cannot be listed, is not found.
 - **Test:** The cases "Delta partition", "Delta file", "Hudi partition", "Iceberg partition" of `test_every_route_has_the_expected_outcome`.
+- **Later:** B1475 narrows the names of Iceberg.

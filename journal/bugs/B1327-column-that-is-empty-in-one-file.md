@@ -12,3 +12,4 @@
   if it has an empty column that is no text elsewhere. A cell after the sample must now fit the type.
 - **Test:** `test_empty_column_has_the_type_of_the_first_split_with_a_cell`, and the case "column that is empty in some files" of
   `test_every_route_has_the_expected_outcome`.
+- **Later:** B1472 and B1474 keep the earlier conversion for operations and jobs of version 4.

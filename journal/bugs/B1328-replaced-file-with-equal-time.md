@@ -9,3 +9,4 @@
 - **Other callers:** Buckets have ETags. The files of backups have checksums. The client keeps one descriptor for each file.
 - **Cost:** 22 more bytes for each file in the stored listing. A new hard link, owner or mode during an import fails it.
 - **Test:** `input_that_is_replaced_by_one_of_equal_size_and_time_has_changed`.
+- **Later:** B1476 has replaced the comparison across nodes, and the longer version.

@@ -10,3 +10,4 @@
 - **Cost:** The coordinator reads the logs, of up to 256 MiB each.
 - **Test:** The cases "uncommitted stream", "overwritten transaction", "unfinished job", "unfinished upload of Hadoop" of
   `test_every_route_has_the_expected_outcome`.
+- **Later:** B1473 checks partitions, and B1475 narrows the markers of Databricks.

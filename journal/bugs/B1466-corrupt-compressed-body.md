@@ -8,3 +8,4 @@
 - **Other callers:** Paths and URLs were verified before.
 - **Cost:** Such a body is decompressed twice, and its first row waits for its last byte.
 - **Test:** `compressed_file_with_a_wrong_checksum_stores_no_row`.
+- **Later:** Since B1477, a redirected file is not copied.

@@ -9,3 +9,4 @@
 - **Other callers:** A slow feed had this refusal already.
 - **Cost:** A sparse column of text with such a cell needs `--column-type`.
 - **Test:** `test_number_in_a_column_that_is_empty_in_the_sample_is_refused`.
+- **Later:** Since B1472, the nodes refuse it only from cluster version 5.

@@ -21,7 +21,8 @@ command line, HTTP, Python and `run --inputs`.
 | | **Read the log, and refuse a difference** | A misread log causes only a refusal. |
 | A replaced `file://` input | Compare the inode and change time everywhere | That fails on nodes with their own copies of a location, which the manual allows. |
 | | Accept a change time before the listing | That misses a symbolic link that is switched to an older file. |
-| | **Compare them if the directory of the location is the same** | A node with a copy compares with its own first read. Copies that differ from the start go unnoticed, as before. |
+| | Compare them if the directory of the location is the same | Clones of one disk image have the same directory, and every import failed there (B1476). |
+| | **Compare them only on one node** | Each task compares its own reads, and the coordinator the states before and after all tasks. Copies that differ from the start go unnoticed, as before. |
 | Findings of a split | New fields in `PieceContext` | Operations in flight have stored the released encoding. |
 | | **Keys without types in its map** | The previous release ignores them. |
 | The order of `a/b.csv` and `a-fix.csv` | Compare whole paths | That changes which row wins in existing imports, and would put `day=1-fix/` before `day=1/`. |

@@ -58,6 +58,7 @@ DELTA_TABLE = {"_delta_log/0.json": "{}", "day=1/hour=2/a.jsonl": A}
 STREAM = {"x/a.jsonl": A, "y/b.jsonl": B, "_spark_metadata/0": format_stream_log("x/a.jsonl")}
 FIRST_PART, SECOND_PART = "part-0-tid-1-x.jsonl", "part-0-tid-2.jsonl"
 TRANSACTION = {FIRST_PART: A, "_started_1": "", "_committed_1": format_commit([FIRST_PART])}
+UNFINISHED_TABLE = {"day=1/hour=2/a.jsonl": A, "_temporary/0/day=1/hour=2/b.jsonl": B}
 HEADER = "partition,key,n\n"
 
 CASES = {
@@ -91,6 +92,12 @@ CASES = {
     "Iceberg partition": Case(
         {"metadata/v1.metadata.json": "{}", "data/x/a.jsonl": A}, {}, DELETED_ROWS, source="data/x"
     ),
+    "Iceberg table of a catalog": Case(
+        {"metadata/00001-2dd664f9-d2c4-4ffe-878f-c6c70c1fb0cb.gz.metadata.json": "{}", "data/a.jsonl": A},
+        expected_error=DELETED_ROWS,
+        source="data",
+    ),
+    "metadata of another tool": Case({"metadata/a.metadata.json": "{}", "data/a.jsonl": A}, ONLY_A, source="data"),
     "committed stream": Case(
         STREAM
         | {"_spark_metadata/0": "?", "_spark_metadata/9.compact": format_stream_log("x/a.jsonl")}
@@ -103,6 +110,16 @@ CASES = {
     "incomplete stream": Case(
         STREAM | {"_spark_metadata/1": format_stream_log("y/b.jsonl", "c.jsonl")}, {}, '"c.jsonl", which is missing'
     ),
+    "incomplete partition of a stream": Case(
+        STREAM | {"_spark_metadata/1": format_stream_log("x/c.jsonl")}, {}, '"c.jsonl", which is missing', source="x"
+    ),
+    "stream that lacks a file of another partition": Case(
+        {"table/a.jsonl": A, "_spark_metadata/0": format_stream_log("table/a.jsonl", "y/c.jsonl")},
+        ONLY_A,
+        source="table",
+    ),
+    "file without a transaction id": Case(TRANSACTION | {"b.jsonl": B}, BOTH),
+    "markers of another tool": Case({"a.jsonl": A, "_started_at": "x", "_committed_offsets": "x"}, ONLY_A),
     "committed and vacuumed transactions": Case(TRANSACTION | {SECOND_PART: B}, BOTH),
     "uncommitted transaction": Case(TRANSACTION | {SECOND_PART: B, "_started_2": ""}, {}, "has not committed it"),
     "overwritten transaction": Case(
@@ -113,6 +130,11 @@ CASES = {
         TRANSACTION | {"_committed_2": format_commit([SECOND_PART])}, {}, "which is missing"
     ),
     "unfinished job": Case({"a.jsonl": A, "_temporary/0/b.jsonl": B}, {}, "there is no _SUCCESS"),
+    "partition of an unfinished job": Case(UNFINISHED_TABLE, {}, "there is no _SUCCESS", source="day=1/hour=2"),
+    "partition of a finished job": Case(
+        UNFINISHED_TABLE | {"_SUCCESS": ""}, {"a": {"n": 1, "day": "1", "hour": "2"}}, source="day=1"
+    ),
+    "directory beside an unfinished job": Case({"x/a.jsonl": A, "_temporary/0/b.jsonl": B}, ONLY_A, source="x"),
     "unfinished upload of Hadoop": Case({"a.jsonl": A, "b.jsonl._COPYING_": B}, {}, "an unfinished upload"),
     "unfinished download": Case({"a.jsonl": A, "b.jsonl.part": B}, {}, "an unfinished upload"),
     "options": Case(

@@ -351,3 +351,12 @@ def test_repeat_with_the_operation_id_stores_nothing_again(start_cluster, direct
     ]:
         with pytest.raises(MeshvmError, match=message):
             client.import_records(records, **options)
+
+
+def test_redirected_compressed_file_needs_no_temporary_directory(address, directory):
+    partition, path = next(PREFIXES), directory / "rows.jsonl.gz"
+    path.write_bytes(gzip.compress(json.dumps({"partition": partition, "key": "k", "value": 1}).encode()))
+    command = [find_executable(), "--address", address, "import", "-"]
+    with path.open("rb") as file:
+        subprocess.run(command, stdin=file, env=os.environ | {"TMPDIR": str(directory / "absent")}, check=True)
+    assert [record["value"] for record in Client(address).export_records(partitions=partition)] == [1]

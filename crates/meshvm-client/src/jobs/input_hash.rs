@@ -48,6 +48,9 @@ pub struct LaunchInputs {
     /// What the files must have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub input_hash: Option<InputHash>,
+    /// That of the `InputCheckPlan`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shares_column_types: bool,
 }
 
 pub(crate) fn read_input_hash(operation: &Operation) -> Option<InputHash> {

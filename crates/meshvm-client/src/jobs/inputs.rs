@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ pub struct Inputs {
     /// Counts toward the times of a run.
     pub(crate) read_duration: Duration,
     storage: Storage,
+    /// With which several local files can be read again.
+    file_list: Option<Arc<(Vec<PathBuf>, FileOptions)>>,
 }
 
 #[derive(Clone)]
@@ -60,6 +62,8 @@ enum Storage {
 pub(crate) struct UrlInputs {
     pub url: StorageUrl,
     pub options: FileOptions,
+    /// See `InputCheckPlan`.
+    pub shares_column_types: bool,
     pub key: SubmissionKey,
     /// `None` before cluster version 5.
     pub input_hash: Option<InputHash>,
@@ -91,6 +95,7 @@ impl Inputs {
             single_input_hash: None,
             read_duration: Duration::ZERO,
             storage,
+            file_list: None,
         }
     }
 
@@ -107,6 +112,8 @@ impl Inputs {
         module: Option<&[u8]>,
     ) -> Result<Self> {
         let started_at = Instant::now();
+        let file_list =
+            sources.list_paths().filter(|paths| paths.len() > 1).map(|paths| Arc::new((paths, options.clone())));
         let spool = sources
             .has_several_sources()
             .then(tempfile::tempfile)
@@ -151,7 +158,21 @@ impl Inputs {
             }
             files.push(InputFile { lines: file, chunk_hashes, estimated_programs: programs.into() });
         }
-        Ok(Self { read_duration: started_at.elapsed(), ..Self::new(ids, Storage::Files(files)) })
+        Ok(Self { read_duration: started_at.elapsed(), file_list, ..Self::new(ids, Storage::Files(files)) })
+    }
+
+    /// Reads the same files with `FileOptions::types_files_separately`. Returns `None` if that cannot change an input.
+    pub(crate) async fn read_with_separate_types(&self, client: &Client) -> Result<Option<Self>> {
+        if !self.is_table() || self.is_selection {
+            return Ok(None);
+        }
+        let convert_options = |options: &FileOptions| FileOptions { types_files_separately: true, ..options.clone() };
+        if let Some(inputs) = self.get_url_inputs().filter(|inputs| inputs.shares_column_types) {
+            return client.check_url_inputs(inputs.url.clone(), convert_options(&inputs.options)).await.map(Some);
+        }
+        let Some((paths, options)) = self.file_list.as_deref() else { return Ok(None) };
+        let sources = SourceList::open(paths)?;
+        Self::read(sources, &convert_options(options)).await.map(Some)
     }
 
     /// Takes pairs of a program id and an input as JSON text.

@@ -23,6 +23,9 @@ pub struct InputCheckPlan {
     /// Requires `hashes_inputs`.
     #[serde(default)]
     pub compared_job: Option<ComparedJob>,
+    /// Since cluster version 5. The opposite of `FileOptions::types_files_separately`, which is not serialized.
+    #[serde(default)]
+    pub shares_column_types: bool,
 }
 
 /// The job with whose launches the rows are compared.
@@ -78,19 +81,21 @@ pub struct InputCheckSummary {
 
 impl Client {
     /// Lets the nodes check every row of the files at `url`.
-    pub async fn check_url_inputs(&self, url: StorageUrl, options: FileOptions) -> Result<Inputs> {
+    pub async fn check_url_inputs(&self, url: StorageUrl, mut options: FileOptions) -> Result<Inputs> {
         let start_time = Instant::now();
+        let shares_column_types =
+            !std::mem::take(&mut options.types_files_separately) && self.is_version_active(CLUSTER_VERSION_5).await?;
         let InputCheckReport {
             summary: InputCheckSummary { program_count, id_hash, warnings },
             is_table,
             has_decimal_ids,
             input_hash,
             ..
-        } = self.run_input_check(&url, &options, None).await?;
+        } = self.run_input_check(&url, &options, shares_column_types, None).await?;
         warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
         let key = id_hash.parse().map(SubmissionKey).map_err(|_| ClientError::unexpected_response("a hash of ids"))?;
         Ok(Inputs::from_url(
-            UrlInputs { url, options, key, input_hash, program_count, is_table, has_decimal_ids },
+            UrlInputs { url, options, shares_column_types, key, input_hash, program_count, is_table, has_decimal_ids },
             start_time.elapsed(),
         ))
     }
@@ -103,7 +108,8 @@ impl Client {
         id_blocks: Vec<IdBlockAddress>,
     ) -> Result<JobComparison> {
         let compared_job = ComparedJob { name: job.name.clone(), number: job.number, id_blocks };
-        let report = self.run_input_check(&inputs.url, &inputs.options, Some(compared_job)).await?;
+        let report =
+            self.run_input_check(&inputs.url, &inputs.options, inputs.shares_column_types, Some(compared_job)).await?;
         if report.input_hash != inputs.input_hash {
             return Err(ClientError::InvalidArgument(format!("{} has changed since the run began", inputs.url)));
         }
@@ -124,10 +130,11 @@ impl Client {
         &self,
         url: &StorageUrl,
         options: &FileOptions,
+        shares_column_types: bool,
         compared_job: Option<ComparedJob>,
     ) -> Result<InputCheckReport> {
         let hashes_inputs = self.is_version_active(CLUSTER_VERSION_5).await?;
-        let plan = InputCheckPlan { options: options.clone(), hashes_inputs, compared_job };
+        let plan = InputCheckPlan { options: options.clone(), hashes_inputs, compared_job, shares_column_types };
         let started = self.start_operation(OperationKind::InputCheck, Some(url.clone()), &plan, None).await?;
         self.follow_operation(started, false).await?.parse_summary()
     }

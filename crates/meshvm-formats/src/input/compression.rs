@@ -40,7 +40,10 @@ pub(super) fn open_compressed(
 
 /// Copies a `stream` that is known to end into a temporary file, and returns that file too unless the stream is too long.
 pub(super) fn spool_compressed(mut stream: Stream, quota: Option<&ReadQuota>) -> io::Result<(Stream, Option<File>)> {
-    let mut file = quota.map_or_else(tempfile::tempfile, |quota| tempfile::tempfile_in(&quota.spool_directory))?;
+    let directory = quota.map_or_else(std::env::temp_dir, |quota| quota.spool_directory.clone());
+    let mut file = tempfile::tempfile_in(&directory).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot create a temporary file in {}: {error}", directory.display()))
+    })?;
     let is_complete = io::copy(&mut stream.by_ref().take(SPOOLED_BYTES_MAX + 1), &mut file)? <= SPOOLED_BYTES_MAX;
     file.rewind()?;
     Ok(if is_complete { (Box::new(file.try_clone()?), Some(file)) } else { (Box::new(file.chain(stream)), None) })

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
-use super::commit_logs::{check_enclosing_tables, check_table, check_upload_name, is_table_log};
+use super::commit_logs::{TablePart, check_enclosing_tables, check_table, check_upload_name, is_table_log};
 use super::{FileFormat, convert_read_error, infer_format};
 use crate::{FormatError, Result};
 
@@ -22,6 +22,9 @@ pub trait FileTree {
 
     /// Returns up to `count_max` names and lengths of the files in `directory`, or `None` if no such directory is visible.
     async fn list_files(&self, directory: &Path, count_max: usize) -> Result<Option<Vec<(String, u64)>>, Self::Error>;
+
+    /// Returns `false` also if the permission is missing.
+    async fn has_file(&self, path: &Path) -> Result<bool, Self::Error>;
 
     async fn read_file(&self, path: &Path) -> Result<Vec<u8>, Self::Error>;
 }
@@ -93,7 +96,7 @@ fn find_descendants<'a, T>(files: &'a [DirectoryFile<T>], directory: &Path) -> &
 pub async fn check_named_files<Tree: FileTree>(tree: &Tree, paths: &[PathBuf]) -> Result<(), Tree::Error> {
     let Some(first_path) = paths.first() else { return Ok(()) };
     paths.iter().try_for_each(|path| check_upload_name(path, true))?;
-    check_enclosing_tables(tree, &tree.list_ancestors(get_parent(first_path)), 0, paths).await
+    check_enclosing_tables(tree, &tree.list_ancestors(get_parent(first_path)), paths, None).await
 }
 
 impl<T> DirectoryListing<T> {
@@ -133,13 +136,15 @@ impl<T> DirectoryListing<T> {
     /// Fails unless the files are all, and only, those that their writers have committed. Sets the checksums of an export.
     pub async fn check_files<Tree: FileTree>(&mut self, tree: &Tree) -> Result<(), Tree::Error> {
         let paths = self.list_data_paths(Path::new(""));
-        check_enclosing_tables(tree, &tree.list_ancestors(&self.directory), 1, &paths).await?;
+        let relative_paths = self.data_files.iter().map(|file| &file.path).chain(&self.empty_paths);
+        let relative_paths = Vec::from_iter(relative_paths.map(PathBuf::as_path));
+        check_enclosing_tables(tree, &tree.list_ancestors(&self.directory), &paths, Some(&relative_paths)).await?;
         let parents = BTreeSet::from_iter(self.markers.iter().map(|(path, _)| get_parent(path)));
         for (path, _) in self.markers.iter().filter(|(path, _)| is_table_log(get_file_name(path))) {
             let parent = get_parent(path);
-            let empty_paths = self.empty_paths.iter().filter(|path| path.starts_with(parent));
-            let empty_names = Vec::from_iter(empty_paths.map(|path| get_file_name(path)));
-            check_table(tree, &self.directory.join(path), &self.list_data_paths(parent), Some(&empty_names)).await?;
+            let table_paths = Vec::from_iter(relative_paths.iter().copied().filter(|path| path.starts_with(parent)));
+            let part = TablePart { directory: Path::new(""), paths: &table_paths };
+            check_table(tree, &self.directory.join(path), &self.list_data_paths(parent), Some(part)).await?;
         }
         for parent in parents {
             self.check_job_markers(tree, parent).await?;

@@ -86,6 +86,10 @@ impl<Access: LocalAccess> FileTree for LocalTree<Access> {
         Ok(Some(files))
     }
 
+    async fn has_file(&self, path: &Path) -> Result<bool, Self::Error> {
+        Ok(path.symlink_metadata().is_ok())
+    }
+
     async fn read_file(&self, path: &Path) -> Result<Vec<u8>, Self::Error> {
         let mut content = Vec::new();
         self.0.open_file(path)?.read_to_end(&mut content).map_err(|error| convert_path_error(path, error))?;

@@ -39,6 +39,7 @@ mod zstandard_upload;
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -107,6 +108,8 @@ pub struct Source {
     stop_signal: Option<StopSignal>,
     quota_share: Option<Arc<QuotaShare>>,
     has_known_length: bool,
+    /// The regular file that a `Content::Stream` reads from its start.
+    redirected_file: Option<File>,
     /// Whether CSV that has only blank lines, and so no header, has no rows instead of being an error.
     may_be_blank: bool,
     path_columns: Vec<PathColumn>,
@@ -132,6 +135,7 @@ impl Source {
             stop_signal: None,
             quota_share: None,
             has_known_length: false,
+            redirected_file: None,
             may_be_blank: false,
             path_columns: Vec::new(),
             columns: Arc::default(),
@@ -144,9 +148,11 @@ impl Source {
     /// Opens `path`, or standard input if it is `-`.
     pub fn open(path: &Path) -> Result<Self> {
         if path == Path::new("-") {
-            let is_file = rustix::fs::fstat(io::stdin())
-                .is_ok_and(|status| rustix::fs::FileType::from_raw_mode(status.st_mode).is_file());
-            return Ok(Self::from_reader("standard input", io::stdin()).with_known_length(is_file));
+            let file = io::stdin().as_fd().try_clone_to_owned().ok().map(File::from);
+            let file = file.filter(|file| file.metadata().is_ok_and(|metadata| metadata.is_file()));
+            let source = Self::from_reader("standard input", io::stdin()).with_known_length(file.is_some());
+            let is_at_start = |mut file: &File| file.stream_position().is_ok_and(|offset| offset == 0);
+            return Ok(Self { redirected_file: file.filter(|file| is_at_start(file)), ..source });
         }
         let name = path.display().to_string();
         let file = File::open(path).map_err(|error| convert_read_error(&name, error))?;
@@ -230,7 +236,11 @@ impl Source {
         layout.path_columns.clone_from(&self.path_columns);
         layout.currencies = self.columns.currencies.get_or_init(|| layout.currencies).clone();
         layout.first_line_number = self.first_line_number;
-        layout.deferred_refusal.clone_from(&self.columns.deferred_refusal);
+        layout.deferred_refusal = match options.types_files_separately {
+            // No reader has this flag, so the refusal never follows.
+            true => Some(Arc::default()),
+            false => self.columns.deferred_refusal.clone(),
+        };
         self.columns.declared_columns.get_or_init(|| layout.declared_columns.clone());
         Ok(layout)
     }
@@ -242,6 +252,7 @@ impl Source {
             stop_signal,
             quota_share,
             has_known_length,
+            redirected_file,
             may_be_blank,
             columns,
             other_files,
@@ -270,9 +281,9 @@ impl Source {
         let (mut stream, file): (Stream, _) = match &prefix[..] {
             prefix if COMPRESSION_SIGNATURES.contains(&prefix) => {
                 let quota = quota_share.as_ref().map(|share| &*share.quota);
-                let (stream, file) = match file {
+                let (stream, file) = match file.map(|(file, _)| file).or(redirected_file) {
                     None if has_known_length => spool_compressed(stream, quota).map_err(convert_error)?,
-                    file => (stream, file.map(|(file, _)| file)),
+                    file => (stream, file),
                 };
                 (open_compressed(prefix, stream, file, quota, stop_signal.as_ref()).map_err(convert_error)?, None)
             }
@@ -310,6 +321,7 @@ impl Source {
         }
         reader.fills_next_block = has_known_length;
         let piece = CsvPiece::new(piece, &name, &mut reader, &columns);
+        let other_files = if options.types_files_separately { OtherFiles::None } else { other_files };
         let find_type = |title: &str| other_files.find_type(title, &options, &layout);
         let blocks = CsvBlocks::open(
             name.clone(),

@@ -59,6 +59,10 @@ pub struct FileOptions {
     pub is_merge: bool,
     /// The fencing token of an import: the name of its writer, and its epoch.
     pub writer_epoch: Option<(String, u64)>,
+    /// The conversion of cluster version 4: a CSV column that is empty in the sample of a file is text in that file,
+    /// regardless of other files and of later cells.
+    #[serde(skip)]
+    pub types_files_separately: bool,
 }
 
 impl FileOptions {

@@ -79,6 +79,15 @@ impl SourceList {
         self.members.iter().map(measure_member).sum()
     }
 
+    /// Returns the paths with which [`Self::open`] reads the same files again, unless a source is already open.
+    pub fn list_paths(&self) -> Option<Vec<PathBuf>> {
+        let get_path = |member: &Member| match member {
+            Member::Open(_) => None,
+            Member::RegularFile { path, .. } => Some(path.clone()),
+        };
+        self.members.iter().map(get_path).collect()
+    }
+
     pub fn has_several_sources(&self) -> bool {
         self.members.len() > 1
     }

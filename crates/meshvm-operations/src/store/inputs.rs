@@ -43,19 +43,36 @@ impl FileTree for BucketTree {
         Ok((!objects.is_empty()).then(|| objects.into_iter().map(describe).collect()))
     }
 
+    async fn has_file(&self, path: &Path) -> Result<bool> {
+        Ok(matches!(self.0.find_if_permitted(self.get_name(path)?).await?, Ok(Some(_))))
+    }
+
     async fn read_file(&self, path: &Path) -> Result<Vec<u8>> {
         Ok(self.0.read(self.get_name(path)?).await?.into())
     }
 }
 
 impl Store {
-    /// Returns the files that an import of a local copy of the URL would read, in that order, and its warnings. Nodes
-    /// below cluster version 5 do not understand the versions that `identifies_files` gives.
-    pub(crate) async fn list_input_files(&self, identifies_files: bool) -> Result<(Vec<InputFile>, Vec<String>)> {
+    /// Returns the files that an import of a local copy of the URL would read, in that order, and its warnings.
+    pub(crate) async fn list_input_files(&self) -> Result<(Vec<InputFile>, Vec<String>)> {
         match self.url.get_scheme() {
-            Scheme::File => self.list_local_inputs(identifies_files).await,
+            Scheme::File => self.list_local_inputs().await,
             _ => self.list_bucket_inputs().await,
         }
+    }
+
+    /// Whether the version of an object changes with every replacement. Otherwise, use `check_local_files`.
+    pub(crate) fn has_unique_versions(&self) -> bool {
+        self.url.get_scheme() != Scheme::File
+    }
+
+    /// For `file://`. Fails if one of `objects` has changed since its listing, or was replaced since the first call.
+    pub(crate) async fn check_local_files(&self, objects: &[&ObjectInfo]) -> Result<()> {
+        let check_file = async |object: &&ObjectInfo| {
+            let state = self.find_file_state(&object.name).await?;
+            self.check_file_state(object, &state.ok_or_else(|| self.create_absence_error(&object.name))?)
+        };
+        stream::iter(objects).map(check_file).buffered(LOOKUP_CONCURRENCY).try_collect().await
     }
 
     /// Returns the path of `name` within its bucket or file system, without the escapes of a URL.
@@ -76,13 +93,13 @@ impl Store {
         Ok(!is_data_name(&path) || self.find(&object.name).await?.is_none())
     }
 
-    async fn list_local_inputs(&self, identifies_files: bool) -> Result<(Vec<InputFile>, Vec<String>)> {
+    async fn list_local_inputs(&self) -> Result<(Vec<InputFile>, Vec<String>)> {
         let (location, url) = (self.location.clone(), self.url.clone());
         let (files, warnings) = run_blocking(move || directory::list_input_files(&location, &url)).await?;
         let describe_file = async |file: DirectoryFile<()>| {
             let name = directory::convert_path(&file.path)?;
             let state = self.find_file_state(name).await?.ok_or_else(|| self.create_absence_error(name))?;
-            Result::<_>::Ok(InputFile { checksum: file.checksum, object: state.describe(name, identifies_files) })
+            Result::<_>::Ok(InputFile { checksum: file.checksum, object: state.describe(name) })
         };
         Ok((stream::iter(files).map(describe_file).buffered(LOOKUP_CONCURRENCY).try_collect().await?, warnings))
     }

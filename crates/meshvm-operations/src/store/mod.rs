@@ -22,7 +22,7 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
 use self::directory::{LocalLocation, convert_file_error};
-use self::file_versions::FileState;
+use self::file_versions::{FileId, FileState};
 pub(crate) use self::inputs::InputFile;
 pub use self::providers::{EnvironmentStores, StoreProvider};
 use crate::blocking::run_blocking;
@@ -44,8 +44,8 @@ pub(crate) struct Store {
     url: StorageUrl,
     location: StorageUrl,
     lease: Rc<Lease>,
-    /// By name, the first `FileState::file_id` of each input that this node has read from its own copy of the location.
-    file_ids: Rc<RefCell<BTreeMap<String, String>>>,
+    /// By name, the first `FileState::file_id` of each input that this store has read or checked.
+    file_ids: Rc<RefCell<BTreeMap<String, FileId>>>,
 }
 
 impl Store {
@@ -108,7 +108,7 @@ impl Store {
 
     pub(crate) async fn find(&self, name: &str) -> Result<Option<ObjectInfo>> {
         match self.url.get_scheme() {
-            Scheme::File => Ok(self.find_file_state(name).await?.map(|state| state.describe(name, false))),
+            Scheme::File => Ok(self.find_file_state(name).await?.map(|state| state.describe(name))),
             _ => self.find_if_permitted(name).await?,
         }
     }
@@ -139,8 +139,7 @@ impl Store {
     ) -> Result<Option<(FileState, T)>> {
         let url = self.url.join(name).map_err(Error::permanent)?;
         self.access_location(move |location| {
-            let read_state =
-                |file| read(&file).and_then(|output| Ok((FileState::read(&file, &location.root)?, output)));
+            let read_state = |file| read(&file).and_then(|output| Ok((FileState::read(&file)?, output)));
             location
                 .find_file(&url)?
                 .map(read_state)
@@ -204,12 +203,17 @@ impl Store {
         };
         let (state, content) =
             self.read_file(name, read_content).await?.ok_or_else(|| self.create_absence_error(name))?;
-        let is_first_id =
-            |id: &str| self.file_ids.borrow_mut().entry(name.clone()).or_insert_with(|| id.to_owned()) == id;
-        if !state.matches_object(object, is_first_id) {
-            return Err(self.create_change_error(name));
-        }
+        self.check_file_state(object, &state)?;
         content.map(Bytes::from).map_err(|cause| convert_file_error("read", &url, cause))
+    }
+
+    /// Fails unless `state` is that of `object`, and has the first id that this store has seen for it.
+    fn check_file_state(&self, object: &ObjectInfo, state: &FileState) -> Result<()> {
+        let first_id = *self.file_ids.borrow_mut().entry(object.name.clone()).or_insert(state.file_id);
+        if state.describe(&object.name) != *object || state.file_id != first_id {
+            return Err(self.create_change_error(&object.name));
+        }
+        Ok(())
     }
 
     fn create_change_error(&self, name: &str) -> Error {

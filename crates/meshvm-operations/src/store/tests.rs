@@ -118,22 +118,24 @@ async fn input_that_is_replaced_by_one_of_equal_size_and_time_has_changed() {
             write_with_fixed_time(&path.with_file_name("_new"), "new");
             symlink("_new", path.with_file_name("_link")).unwrap();
         }
-        let object = stores[0].list_input_files(true).await.unwrap().0.remove(0).object;
+        let object = stores[0].list_input_files().await.unwrap().0.remove(0).object;
+        stores[0].check_local_files(&[&object]).await.unwrap();
         assert_eq!(stores[1].read_range(&object, 0..1).await.unwrap(), "o");
         for (store, path) in stores.iter().zip(&paths) {
             fs::rename(path.with_file_name(if uses_link { "_link" } else { "_new" }), path).unwrap();
             let error = store.read_range(&object, 1..3).await.unwrap_err();
             assert!(error.to_string().ends_with("/a.csv has changed during the operation"), "{error}");
+            assert_eq!(store.check_local_files(&[&object]).await.unwrap_err().to_string(), error.to_string());
         }
     }
 }
 
 #[tokio::test]
-async fn input_has_the_version_of_a_listing_before_cluster_version_5() {
+async fn input_has_the_version_of_a_listing() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path());
     fs::write(directory.path().join("location/data/a.csv"), "x").unwrap();
-    assert_eq!(store.list_input_files(false).await.unwrap().0.remove(0).object, store.list("").await.unwrap()[0]);
+    assert_eq!(store.list_input_files().await.unwrap().0.remove(0).object, store.list("").await.unwrap()[0]);
 }
 
 #[tokio::test]
@@ -184,4 +186,16 @@ async fn partial_files_are_removed() {
     ["part#1", "part", "part#a", "other#1"].iter().for_each(|name| fs::write(path.join(name), "x").unwrap());
     LocalSet::new().run_until(store.remove_partial_files(|name| name == "part")).await.unwrap();
     assert_eq!([path.join("part#1").exists(), fs::read_dir(&path).unwrap().count() == 3], [false, true]);
+}
+
+/// The directories of cloned disks have equal inodes and creation times, as if the nodes shared one.
+#[tokio::test]
+async fn node_reads_its_own_copy_of_a_file_in_an_identical_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let (stores, path) = ([(); 2].map(|()| open_store(directory.path())), directory.path().join("location/data/a.csv"));
+    write_with_fixed_time(&path, "row");
+    let object = stores[0].list_input_files().await.unwrap().0.remove(0).object;
+    write_with_fixed_time(&path.with_file_name("_copy"), "row");
+    fs::rename(path.with_file_name("_copy"), &path).unwrap();
+    assert_eq!(stores[1].read_range(&object, 0..3).await.unwrap(), "row");
 }

@@ -359,3 +359,22 @@ fn detached_job_of_format_version_3_refuses_other_ids_until_it_has_finished() {
     }
     run_rows().assert_success();
 }
+
+/// A node of version 4 may parse any split, and gives an empty column no type from another file.
+#[test]
+fn import_of_a_url_has_the_csv_conversion_of_the_active_version() {
+    let cluster = RestoredCluster::start(&crate::get_fixture_path(4));
+    let directory = cluster.sandbox.get_path("lake");
+    std::fs::create_dir(&directory).unwrap();
+    cluster.sandbox.write_file("lake/a.csv", "partition,key,n\nlake,a,5\n");
+    cluster.sandbox.write_file("lake/b.csv", "partition,key,n\nlake,b,\n");
+    let url = format!("file://{}", directory.display());
+    cluster.run_client(&format!("location add csv-lake {url}")).assert_success();
+    let import_empty_cell = || {
+        cluster.run_client(&format!("import {url}")).assert_success();
+        cluster.run_client("scan lake").assert_success().parse_json_lines()[1]["value"]["n"].clone()
+    };
+    assert_eq!(import_empty_cell(), json!(""));
+    cluster.run_client("cluster upgrade").assert_success();
+    assert_eq!(import_empty_cell(), json!(null));
+}

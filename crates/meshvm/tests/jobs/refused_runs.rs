@@ -142,3 +142,22 @@ fn unnamed_run_of_a_url_is_refused_only_if_it_shares_an_id() {
     }
     assert_eq!(run_rows(ROW_COUNT..ROW_COUNT + 10).assert_success().parse_json_lines().len(), 10);
 }
+
+#[test]
+fn job_with_the_csv_conversion_of_version_4_is_continued_by_the_same_files() {
+    let cluster = start_cluster();
+    let url = format!("file://{}", cluster.sandbox.get_path("first").display());
+    cluster.sandbox.write_file("first/a.csv", "id,n\na,\nb,\n");
+    cluster.sandbox.write_file("first/b.csv", "id,n\nc,5\n");
+    for (index, inputs) in ["first".to_owned(), url].iter().enumerate() {
+        cluster.sandbox.write_file("launched.csv", "id,n\na,\n");
+        run_command(&cluster, &format!("run echo.py --inputs launched.csv --job-id old-{index}")).assert_success();
+        for (job, expected_cell) in [("old", json!("")), ("new", Value::Null)] {
+            let command = format!("run echo.py --inputs {inputs} --job-id {job}-{index}");
+            let mut results = run_command(&cluster, &command).assert_success().parse_json_lines();
+            results.sort_by_key(|result| result["value"]["id"].to_string());
+            let cells = Vec::from_iter(results.iter().map(|result| result["value"]["n"].clone()));
+            assert_eq!(cells, [expected_cell.clone(), expected_cell, json!(5)], "{command}");
+        }
+    }
+}

@@ -176,7 +176,7 @@ impl Client {
         let (started_at, run_id) = (Instant::now() - inputs.read_duration, Random.random());
         let launch_client = self.prepare_fan_out(inputs.count_programs().unwrap_or(u64::MAX));
         let RecordedSubmission { job, definition, submission, is_resumed, is_partial } =
-            Box::pin(self.record_submission(run_id, definition, &inputs, &options)).await?;
+            Box::pin(self.record_submission(run_id, definition, &mut inputs, &options)).await?;
         if is_resumed {
             tracing::warn!("resuming job {}, which was interrupted", job.name);
         }

@@ -55,6 +55,7 @@ pub(crate) struct NodeLaunch {
     plan: LaunchPlan,
     url: Option<StorageUrl>,
     input_hash: Option<InputHash>,
+    shares_column_types: bool,
     /// `None` if the homes have all launches.
     operation_id: Option<String>,
     /// Whether this run has started that operation.
@@ -77,6 +78,7 @@ impl NodeLaunch {
             plan,
             url,
             input_hash,
+            shares_column_types: inputs.get_url_inputs().is_some_and(|inputs| inputs.shares_column_types),
             operation_id: None,
             is_owner: false,
             start_time: Instant::now(),
@@ -123,7 +125,8 @@ impl NodeLaunch {
                 outcome => outcome,
             }
         };
-        let plan = ExtendedPlan { plan, inputs: LaunchInputs { input_hash } };
+        let plan =
+            ExtendedPlan { plan, inputs: LaunchInputs { input_hash, shares_column_types: self.shares_column_types } };
         loop {
             match client.start_operation(OperationKind::Launch, url.clone(), &plan, Some(operation_id.clone())).await {
                 Ok(_) => break cancel_replaced(replaced).await?,

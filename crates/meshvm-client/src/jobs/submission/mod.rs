@@ -39,8 +39,37 @@ pub(crate) struct RecordedSubmission {
 }
 
 impl Client {
-    /// Creates, continues or resumes the job of the run `run_id`, and records the ids of `inputs`.
+    /// Creates, continues or resumes the job of the run `run_id`, and records the ids of `inputs`. If the job has launched
+    /// their files with the CSV conversion of cluster version 4, it replaces `inputs` with that.
     pub(crate) async fn record_submission(
+        &self,
+        run_id: u64,
+        definition: JobDefinition,
+        inputs: &mut Inputs,
+        options: &RunOptions,
+    ) -> Result<RecordedSubmission> {
+        let has_other_input = |error: &ClientError| {
+            matches!(
+                error,
+                ClientError::Refused(RequestError::LaunchConflict(_) | RequestError::OperationConflict(_))
+                    | ClientError::JobOverlap { reason: OverlapReason::OtherInput(_), .. }
+            )
+        };
+        let error = match Box::pin(self.record_inputs(run_id, definition.clone(), inputs, options)).await {
+            Err(error) if has_other_input(&error) => error,
+            outcome => return outcome,
+        };
+        if let Some(converted) = Box::pin(inputs.read_with_separate_types(self)).await? {
+            let outcome = Box::pin(self.record_inputs(run_id, definition, &converted, options)).await;
+            if !outcome.as_ref().is_err_and(has_other_input) {
+                *inputs = converted;
+                return outcome;
+            }
+        }
+        Err(error.explain_launch_conflict(&inputs.get_type_causes()))
+    }
+
+    async fn record_inputs(
         &self,
         run_id: u64,
         definition: JobDefinition,
@@ -85,8 +114,7 @@ impl Client {
                 && job.retried_job.is_none()
                 && Box::pin(comparison.find_equivalent_definition(&job)).await?.is_some();
             if may_differ && let Some(id) = Box::pin(comparison.find_differing_input(&job)).await? {
-                let error = ClientError::from(RequestError::LaunchConflict(id));
-                return Err(error.explain_launch_conflict(&inputs.get_type_causes()));
+                return Err(RequestError::LaunchConflict(id).into());
             }
         }
         let mut opener = Opener {

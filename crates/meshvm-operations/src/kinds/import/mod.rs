@@ -26,6 +26,7 @@ use self::splits::{Boundary, divide_dataset, divide_objects};
 use super::datasets::parse_dataset;
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
+use crate::store::{ObjectInfo, Store};
 use crate::task::Task;
 
 const QUERY_CONCURRENCY: usize = 256;
@@ -38,7 +39,7 @@ fn format_step_name(name: &str, round: u32) -> String {
 pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<UrlImportSummary> {
     let plan: ImportPlan = coordinator.parse_plan()?;
     let dataset = plan.dataset.as_ref().map(|dataset| parse_dataset(Some(dataset))).transpose()?;
-    let mut rows = StagedRows::stage_input(coordinator, dataset).await?;
+    let mut rows = StagedRows::stage_input(coordinator, dataset, true).await?;
     coordinator.commit().await?;
 
     let replaced_row_count = install_shards(coordinator, &mut rows, plan.options.is_merge).await.map_err(|error| {
@@ -59,19 +60,30 @@ pub(super) struct StagedRows {
 }
 
 impl StagedRows {
-    /// Parses `dataset`, or else the files at the operation's URL.
-    pub(super) async fn stage_input(coordinator: &Coordinator, dataset: Option<DatasetPart>) -> Result<Self> {
+    /// Parses `dataset`, or else the files at the operation's URL. See `Split::ObjectsWithSharedTypes` for `may_share_types`.
+    pub(super) async fn stage_input(
+        coordinator: &Coordinator,
+        dataset: Option<DatasetPart>,
+        may_share_types: bool,
+    ) -> Result<Self> {
         let divide_input = async {
             match &dataset {
                 Some(dataset) => Ok((divide_dataset(coordinator, dataset).await?, Vec::new())),
-                None => divide_objects(coordinator).await,
+                None => divide_objects(coordinator, may_share_types).await,
             }
         };
         let (splits, listing_warnings) = coordinator.run_step("list", divide_input).await?;
         let create_task =
             |(split_index, split)| ParseSplit { split_index, split, start: Boundary::default(), preferred_node: None };
         let mut tasks = Vec::from_iter((0..).zip(splits).map(create_task));
+        // It records the ids for the later checks. A task or one of those reports an error, if the file is still needed.
+        if let Some(store) = get_local_store(coordinator) {
+            _ = store.check_local_files(&list_objects(&tasks)).await;
+        }
         let splits = parse_splits(coordinator, &mut tasks).await?;
+        if !coordinator.operation.is_committed {
+            check_parsed_files(coordinator, "parse", &tasks).await?;
+        }
         Ok(Self { tasks, copies: splits.iter().map(|split| vec![split.copy]).collect(), splits, listing_warnings })
     }
 
@@ -119,7 +131,9 @@ impl StagedRows {
                 ..self.tasks[index as usize].clone()
             });
             let name = format_step_name(&format!("parse lost splits for {step}"), round);
-            let outputs = coordinator.run_tasks(&name, repeated_tasks.collect()).await?;
+            let repeated_tasks = Vec::from_iter(repeated_tasks);
+            let outputs = coordinator.run_tasks(&name, repeated_tasks.clone()).await?;
+            check_parsed_files(coordinator, &name, &repeated_tasks).await?;
             for (index, output) in missing_splits.into_keys().zip(outputs) {
                 let (copies, copy) = (&mut self.copies[index as usize], output.map_err(Error::permanent)?.copy);
                 copies.retain(|(node, _)| *node != copy.0);
@@ -128,6 +142,24 @@ impl StagedRows {
         }
         Ok(shard_outputs)
     }
+}
+
+fn get_local_store(coordinator: &Coordinator) -> Option<&Store> {
+    coordinator.get_store().ok().filter(|store| !store.has_unique_versions())
+}
+
+fn list_objects(tasks: &[ParseSplit]) -> Vec<&ObjectInfo> {
+    let mut objects =
+        Vec::from_iter(tasks.iter().flat_map(|task| task.split.get_ranges()).map(|(file, _)| &file.object));
+    objects.dedup();
+    objects
+}
+
+/// Follows the `step` that has run `tasks`. A node notices only the replacement of a `file://` input between its own reads.
+/// If the nodes share a file system, the coordinator notices one between the reads of different nodes.
+async fn check_parsed_files(coordinator: &Coordinator, step: &str, tasks: &[ParseSplit]) -> Result<()> {
+    let Some(store) = get_local_store(coordinator) else { return Ok(()) };
+    coordinator.run_step(&format!("check files after {step}"), store.check_local_files(&list_objects(tasks))).await
 }
 
 /// The nodes drop what they have staged by themselves. But a part that is in transit must not overwrite a later correction.
@@ -145,7 +177,7 @@ async fn parse_splits(coordinator: &Coordinator, tasks: &mut [ParseSplit]) -> Re
     let mut first_start = Boundary::default();
     for round in 1.. {
         let mut indexes = correct_starts(tasks, &outputs, &first_start)?;
-        if indexes.is_empty() {
+        if indexes.is_empty() && tasks.iter().any(|task| task.split.shares_column_types()) {
             indexes = share_column_types(tasks, &outputs, &mut first_start);
         }
         if indexes.is_empty() {

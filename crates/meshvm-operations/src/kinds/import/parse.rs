@@ -42,13 +42,14 @@ impl Task for ParseSplit {
     }
 
     async fn run(self, context: &TaskContext) -> Result<Self::Output> {
-        let (plan, has_inputs) = match context.operation.definition.kind {
+        let (mut plan, has_inputs) = match context.operation.definition.kind {
             OperationKind::InputCheck => (ImportPlan { options: context.parse_plan()?, dataset: None }, true),
             OperationKind::Launch => {
                 (ImportPlan { options: context.parse_plan::<LaunchPlan>()?.options, dataset: None }, true)
             }
             _ => (context.parse_plan()?, false),
         };
+        plan.options.types_files_separately = !self.split.shares_column_types();
         let (mut stager, mut boundary) =
             (Stager::new(self.split_index, &plan.options, has_inputs, context).await?, self.start);
         match self.split {
@@ -56,7 +57,7 @@ impl Task for ParseSplit {
                 let blocks = generate_blocks(&parse_dataset(plan.dataset.as_ref())?.options, range)?.map(Ok);
                 stager.stage_source(Source::from_json_blocks("the generated records", blocks)).await??;
             }
-            Split::Objects(ranges) => {
+            Split::Objects(ranges) | Split::ObjectsWithSharedTypes(ranges) => {
                 for (InputFile { object, checksum }, range) in ranges {
                     let mut reader = ObjectReader {
                         object: &object,

@@ -18,8 +18,8 @@ use crate::kinds::import::{MissingSplits, ShardRows, StagedRows};
 use crate::task::{Task, TaskContext};
 
 pub(crate) async fn check_inputs(coordinator: &Coordinator) -> Result<InputCheckReport> {
-    let InputCheckPlan { hashes_inputs, compared_job, .. } = coordinator.parse_plan()?;
-    let mut rows = StagedRows::stage_input(coordinator, None).await?;
+    let InputCheckPlan { hashes_inputs, compared_job, shares_column_types, .. } = coordinator.parse_plan()?;
+    let mut rows = StagedRows::stage_input(coordinator, None, shares_column_types).await?;
     let is_compared = compared_job.is_some();
     let CheckedFiles { id_hash, inputs, .. } =
         check_rows(coordinator, &mut rows, None, hashes_inputs, compared_job).await?;
@@ -34,8 +34,8 @@ pub(crate) async fn check_inputs(coordinator: &Coordinator) -> Result<InputCheck
 }
 
 pub(super) async fn launch_files(coordinator: &Coordinator, open: &mut OpenSubmission) -> Result<Vec<NewCounts>> {
-    let mut rows = StagedRows::stage_input(coordinator, None).await?;
-    let LaunchInputs { input_hash } = coordinator.parse_plan()?;
+    let LaunchInputs { input_hash, shares_column_types } = coordinator.parse_plan()?;
+    let mut rows = StagedRows::stage_input(coordinator, None, shares_column_types).await?;
     let job = open.submission.ids.is_none().then_some(open.plan.settings.job);
     let CheckedFiles { shards, id_hash, inputs } =
         check_rows(coordinator, &mut rows, job, input_hash.is_some(), None).await?;
