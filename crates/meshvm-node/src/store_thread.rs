@@ -119,6 +119,11 @@ fn needs_compaction(size: StoreSize, reserved_bytes: u64) -> bool {
     (size.file_bytes - size.used_bytes).saturating_sub(reserved_bytes) >= RECLAIMED_BYTES_MIN.max(size.used_bytes / 2)
 }
 
+/// How long automatic compactions wait after `error`. A deletion can end a lack of space at any time.
+fn get_compaction_retry_interval(error: &io::Error) -> Duration {
+    if error.kind() == io::ErrorKind::StorageFull { RECLAMATION_INTERVAL } else { COMPACTION_RETRY_INTERVAL }
+}
+
 struct Worker {
     files: StoreFiles,
     maintenance: RecordMaintenance,
@@ -242,7 +247,8 @@ impl Worker {
         } else if !self.maintenance.is_verified() {
             self.maintenance.verify_files(VERIFICATION_STEP_BYTES)?;
         } else {
-            return Ok(self.reserve.1.checked_duration_since(start).unwrap_or(IDLE_TIMEOUT));
+            let pause = self.reserve.1.checked_duration_since(start).unwrap_or(IDLE_TIMEOUT);
+            return Ok(self.next_automatic_compaction.checked_duration_since(start).unwrap_or(pause).min(pause));
         }
         Ok(start.elapsed() * VERIFICATION_PAUSE_FACTOR)
     }
@@ -337,7 +343,7 @@ impl Worker {
             }
             CompactionProgress::Failed(error) => {
                 tracing::warn!("cannot compact the store: {error}");
-                self.next_automatic_compaction = Instant::now() + COMPACTION_RETRY_INTERVAL;
+                self.next_automatic_compaction = Instant::now() + get_compaction_retry_interval(&error);
                 self.respond_with_error(&error);
             }
         }
@@ -359,6 +365,9 @@ fn measure_new_files(old_files: &RecordFiles, writer: &RecordWriter) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use meshvm_protocol::SpaceUse;
+    use meshvm_storage::check_space;
+
     use super::*;
 
     #[test]
@@ -374,5 +383,12 @@ mod tests {
                 StoreSize { file_bytes: file_mebibytes << 20, used_bytes: used_mebibytes << 20, written_bytes: 0 };
             assert_eq!(needs_compaction(size, reserved_mebibytes << 20), expected, "{size:?}");
         }
+    }
+
+    #[test]
+    fn compaction_that_lacked_space_is_retried_at_the_reclamation_interval() {
+        let space_error = check_space("a compaction", ".".as_ref(), SpaceUse::Reclamation, 1 << 60).unwrap_err();
+        assert_eq!(get_compaction_retry_interval(&space_error), RECLAMATION_INTERVAL);
+        assert_eq!(get_compaction_retry_interval(&io::ErrorKind::InvalidData.into()), COMPACTION_RETRY_INTERVAL);
     }
 }
