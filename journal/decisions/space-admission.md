@@ -11,7 +11,7 @@ The options were compared by reasoning, except where they have numbers.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| The pages of scattered keys | Partial checkpoints, with the marker that format version 3 had for records. Earlier releases replay it correctly, so it needs no version. | Counting a page per key, and pacing each deletion: one entry of an existing log can need 16 MiB, and a checkpoint logs all unapplied entries again. A redo log inside LMDB: it is a new format, and writes each value twice. |
+| The pages of scattered keys | Partial checkpoints, with the marker that format version 3 had for records. Earlier releases replay it, at worst with an unused key ([B1492](../bugs/B1492-previous-release-keeps-a-retained-input-key.md)), so it needs no version. | Counting a page per key, and pacing each deletion: one entry of an existing log can need 16 MiB, and a checkpoint logs all unapplied entries again. A redo log inside LMDB: it is a new format, and writes each value twice. |
 | Who divides a checkpoint | The core, so the simulator crashes between the parts | The store thread: the core's snapshot would keep LMDB from reusing any page. |
 | The bound | Three pages per scattered key, at most twice the store | Counting leaves: a deletion also rewrites each following value of up to 4 KiB, so that can be 40 times too low. |
 | A checkpoint that does not fit | It does not begin. | Aborting it: the frozen memtables, their files and the copied entries would all have to be merged back. |

@@ -351,3 +351,37 @@ fn large_entry_waits_only_for_a_checkpoint_that_is_due() {
     }
     assert_eq!(cluster.sum_counter("stops_committed"), 1);
 }
+
+/// B1491: only a snapshot can free the replica, and its chunks must leave 3/4 of the reserve.
+#[test]
+#[should_panic(expected = "the node has kept the deleted job")]
+fn full_node_that_missed_a_deletion_frees_its_space() {
+    assert!(measure_missed_deletion(PAUSED_FREE_BYTES) < 0.5, "the node has kept the deleted job");
+}
+
+#[test]
+fn node_with_space_that_missed_a_deletion_frees_it_by_a_snapshot() {
+    assert!(measure_missed_deletion(2 * DISK_RESERVE_BYTES) < 0.5);
+}
+
+/// Returns the fraction of its disk usage that a node keeps, if it returns with `free_bytes` after the deletion of all jobs.
+fn measure_missed_deletion(free_bytes: u64) -> f64 {
+    let mut cluster = initialize_cluster();
+    cluster.interleave_histories();
+    let measure_disk = |cluster: &mut Cluster| cluster.get_member(VOTER).disk.0.borrow().image.measure_bytes();
+    let old_bytes = measure_disk(&mut cluster);
+    let node = cluster.get_member(VOTER).node.take();
+    cluster.run_with_checkpoints(Duration::from_secs(5));
+    for job in [1, 2] {
+        cluster.delete_job(job);
+    }
+    cluster.run_with_checkpoints(Duration::from_secs(2));
+    for id in [FIRST_LEADER, CANDIDATE] {
+        cluster.pass_input(id, Input::Request { id: RequestId(1), request: Request::CompactStore });
+    }
+    cluster.run_with_checkpoints(Duration::from_secs(2));
+    cluster.set_free_bytes(VOTER, free_bytes);
+    cluster.get_member(VOTER).node = node;
+    cluster.run_with_checkpoints(Duration::from_secs(30));
+    measure_disk(&mut cluster) as f64 / old_bytes as f64
+}
