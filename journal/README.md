@@ -404,6 +404,9 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1477: `import - < rows.jsonl.gz` failed without a writable `TMPDIR`](bugs/B1477-redirected-gzip-needs-tmpdir.md)
 - [B148: a failed export replaced the previous one with a valid part](bugs/B148-failed-export-replaces-file.md)
 - [B149: flat JSON Lines and tables accepted mixed currencies](bugs/B149-flat-rows-mix-currencies.md)
+- [B1490: After `job delete` on a full disk, a node keeps up to 70% of the job's space](bugs/B1490-deletion-frees-only-part-of-a-full-disk.md)
+- [B1491: A full node that was down during `job delete` stays full (open)](bugs/B1491-full-node-that-missed-a-deletion-stays-full.md)
+- [B1492: The previous release can keep an unused key after a partial checkpoint (open)](bugs/B1492-previous-release-keeps-a-retained-input-key.md)
 - [B150: the command that ended last lost its output](bugs/B150-output-of-later-run-lost.md)
 - [B1500: `--inputs-from` takes an arbitrary part of a later run](bugs/B1500-inputs-from-takes-part-of-a-later-run.md)
 - [B1501: the repeat of a URL run succeeds with the earlier inputs](bugs/B1501-url-repeat-ignores-changed-inputs.md)

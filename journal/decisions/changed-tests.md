@@ -460,7 +460,7 @@ A rollback without evidence no longer excuses an exceeded budget or an unhealthy
 | Change | Verdict |
 |---|---|
 | `full_disk_deletions.rs` leaves an eighth of the reserve instead of a tenth | Accepted. The simulated pages have doubled, so fewer of them are free. |
-| `checkpoint-ignores-copied-pages` is deleted | Less strict, and not restored. Its test had missed it. Two planted bugs remove the whole measurement instead, so none shows that a test needs the copied pages. |
+| `checkpoint-ignores-copied-pages` is deleted | Less strict, so it is restored. Its lockstep test had missed it, and the unit test `bound_of_scattered_deletions_has_a_page_per_key` now catches it. |
 | The simulator damages no log before a partial checkpoint | Narrower. A real start reports such a loss as damage, for which `WipeDisk` stands. |
 | `stale_confirmation_in_one_rejoin_answer_…` waits for generation 1 | Accepted. It is exact, and the assertions are the same. |
 | Two tests of lost retries expect `unknown` and a refusal | Accepted. They had asserted a retry that could repeat lost writes. |

@@ -75,6 +75,12 @@ BUGS = {
         "match context.admit_entries(byte_count as u64, || true) {",
         "match EntryAdmission::Admitted {",
     ),
+    "checkpoint-ignores-copied-pages": plant_for_test(
+        "bound_of_scattered_deletions_has_a_page_per_key",
+        "store/checkpoint_size.rs",
+        "self.measure_entry(page_bytes) + PAGE_COUNT_PER_WRITE * page_bytes",
+        "self.measure_entry(page_bytes)",
+    ),
     "checkpoint-is-not-measured": Bug((UNMEASURED_CHECKPOINT,), test_name="nearly_full_node_starts_serves_and_deletes"),
     "deletion-is-not-divided": Bug(
         (

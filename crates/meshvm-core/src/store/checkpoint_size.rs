@@ -92,3 +92,26 @@ pub(super) fn measure_writes<'a>(
     }
     size
 }
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::JobNumber;
+
+    use super::*;
+
+    const PAGE_BYTES: u64 = 4096;
+    const KEY_COUNT: u64 = 100;
+
+    /// The deletion of a key between stored ones copies at least its leaf.
+    #[test]
+    fn bound_of_scattered_deletions_has_a_page_per_key() {
+        let measure_deletions = |encode_key: fn(JobNumber) -> crate::store::Key| {
+            let keys = Vec::from_iter((0..KEY_COUNT).map(JobNumber).map(encode_key));
+            measure_writes(keys.iter().map(|key| PendingWrite { key, value: None, is_new: false }), true, PAGE_BYTES)
+        };
+        let early_size = measure_deletions(|job| keys::encode_input_hash(job, "program"));
+        assert!(early_size.early_bytes >= KEY_COUNT * PAGE_BYTES, "{early_size:?}");
+        let complete_size = measure_deletions(keys::encode_retains_inputs);
+        assert!(complete_size.copied_bytes >= KEY_COUNT * PAGE_BYTES, "{complete_size:?}");
+    }
+}
