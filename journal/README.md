@@ -54,7 +54,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Non-finite floats over HTTP](decisions/http-non-finite-floats.md)
 - [The cost of an idle node](decisions/idle-cost.md)
 - [A fencing token for imports](decisions/import-fencing-token.md)
-- [A child repeats only the imports that it needs, and checks their results](decisions/imports-of-children.md)
+- [A child imports the file of its function, and repeats no other import of its parent's functions](decisions/imports-of-children.md)
 - [Previews: requesting a stop's input while the stop before it commits](decisions/input-previews.md)
 - [The identity of jobs across rollbacks, recoveries and restores](decisions/job-identity.md)
 - [Keepalives](decisions/keepalives.md)
@@ -313,7 +313,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1313: every local user can read a backup at a `file://` URL](bugs/B1313-url-backup-readable-by-others.md)
 - [B1314: `list.sort(key=...)` removed the ETag, and `put` lost an update](bugs/B1314-sort-with-key-removes-etag.md)
 - [B1315: a `scan` after a `get` disabled the check of `delete`](bugs/B1315-scan-disables-check-of-delete.md)
-- [B1316: a child ran its function's module without the package, and without its parent's other imports](bugs/B1316-child-skips-imports-of-its-parent.md)
+- [B1316: a child ran its function's module without the package](bugs/B1316-child-skips-imports-of-its-parent.md)
 - [B1317: each child repeated the writes and the output of a top level](bugs/B1317-children-repeat-top-level-writes.md)
 - [B1318: a child's uncatchable error became a catchable `ChildError`](bugs/B1318-parent-catches-uncatchable-error.md)
 - [B1319: a combined value has an arbitrary part of a later run](bugs/B1319-combined-value-has-part-of-a-later-run.md)
@@ -382,6 +382,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1449: a dict that an `OrderedDict` had refreshed got a false conflict](bugs/B1449-refreshed-ordered-dict-conflicts.md)
 - [B145: data rows above the header were skipped as titles](bugs/B145-csv-data-above-header.md)
 - [B1450: the message of a large exception underflowed the gas reserve](bugs/B1450-exception-message-underflows-gas-reserve.md)
+- [B1451: the selected replay of imports and its digests broke seven working programs](bugs/B1451-digests-of-imports-break-working-programs.md)
 - [B146: a second header with other columns was stored as data](bugs/B146-csv-second-header.md)
 - [B1460: the uncommitted files of Spark and unfinished uploads were imported](bugs/B1460-uncommitted-files-of-spark.md)
 - [B1461: a truncated listing without a token was taken for a complete one](bugs/B1461-truncated-listing.md)

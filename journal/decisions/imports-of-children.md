@@ -1,28 +1,29 @@
-# A child repeats only the imports that it needs, and checks their results
+# A child imports the file of its function, and repeats no other import of its parent's functions
 
 ## Problem
 
-`map_parallel` must give the result of a loop or an explicit error, and programs that worked must keep working. A top level that a function imports can change another file (B1316), and can depend on what a function has done before it (B1445, B1446).
+A child ran the file of its function without that file's packages (B1316). More generally, a file that a function imports can change another file, and a loop sees that change.
+But such a file can also depend on what a function has done before the import, which no child sees. Programs that worked must keep working.
 
 ## Options
 
 | Design | Result |
 |---|---|
-| Run only the function's file (VM version 1), with or without its packages | Misses a plugin that registers itself. |
-| Replay all imports before the function | The first fix of B1316. It lost the configuration that preceded an import, and charged each child for unused modules. |
-| Refuse each import that changes another file | Whether such a program runs would depend on whether the compiler has moved the import into the snapshot. |
-| Find those changes in the bytecode | Cannot tell a read of a shared dict from a write, nor follow an alias. |
-| Find them with the write barrier | Decoding, packing and collections also write, and a top level may hop. |
-| **Compare digests of the globals' content** | Chosen. |
+| Run only the function's file (VM version 1) | Misses the `__init__.py` of its packages. |
+| Replay all imports of the parent's functions (91f9a0c6) | Failed. It lost the configuration that preceded an import (B1445), and children failed in, or paid for, files that only the parent uses (B1446). |
+| Replay the imports that have changed another file, and compare digests of the globals (da79b7cb) | Failed. A tester found seven regressions, three of them silent wrong answers (B1451). |
+| Refuse each import that changes another file | Not built. The bytecode cannot tell a read of a shared dict from a write, and decoding, packing and collections also pass the write barrier. |
+| Copy the parent's globals | Not built. The manual excludes it, and each child would carry them. |
+| **Import the function's file as Python would, with its packages first** | Chosen. |
 
-The parent hashes the globals that an import can access, before and after it. A child replays the imports that have changed one, and its function's file and packages. It runs any other file when it imports it.
-Either way it compares the digests of the file's globals, and of those that the import has changed, with its parent's. The static search for the imports of the child's code only selects the order. If it misses one, the digests still decide.
+The wrong guess behind both failed designs was that an import can be separated from the function that runs it. A replay moves the import before that function's other statements.
+The digests were meant to detect when that matters. But a digest that covers everything refuses harmless caches and costs gas and memory, and each exception to it hid a real difference.
 
-A first version hashed an imported name such as `from settings import VALUES` by its content, and so refused a child after any change that `main` had made to that dict. Such a name now counts by its source.
-It also replayed every import of the child's code that preceded a plugin, and the seeded test found B1445 again in that case. Now the import must use a global that the plugin changes.
+The chosen rule depends only on the path of the function's file. A child behaves like a new program that imports the function and calls it, which is what the seeded test compares.
 
 ## Costs and limits
 
-- The parent pays about 2 gas for each value and 8 for each object that an import can access, twice, and that decodes the records among them. A child pays that once for the globals of each file that it repeats, and for those that the file changes.
-- A child that is not known to call `map_parallel` hashes nothing for a file that only it imports.
-- An import that changes another file runs in every child, even if the child uses nothing of it. If a function has also changed that global, the program ends with `UnsupportedError`. Filling a `functools.cache` of another file is such a change.
+- A child does not see what a file that a function of its parent has imported has changed in another file. That differs from a loop, as any other change by a function does, and as in VM version 1.
+- The compiler moves the imports at the very start of `main` into the snapshot if it can make one, and children then see their changes. That stays open.
+  The VM cannot tell those imports from later ones without a new analysis of the bytecode. A change of the compiler would alter the results and the gas of VM version 1, and would not reach stored jobs.
+- A file that a function of the parent has imported reads its records anew in a child, and nothing compares them with the parent's. That holds for the function's own file too.

@@ -8,7 +8,7 @@ The fixes of B870 and B1314 to B1318 change results and gas. Until `cluster upgr
 
 | Who selects the version | Result |
 |---|---|
-| The active cluster version, at each stop | A program in flight changes its rules, and a child of version 2 would need imports that its parent has not recorded. |
+| The active cluster version, at each stop | A program in flight changes its rules, and a child of version 2 would need a hash of top-level reads that its parent has not computed. |
 | The compiler, in the module | A job with calls, and each client of the previous release, would keep the lost updates for ever. A client also compiles before it connects, so it does not know the active version. |
 | **The node that runs the first stop, in the image** | Chosen. Only one run of that stop commits, so nodes may disagree about the activation. A node that selects version 2 knows that all nodes have this release. |
 
@@ -16,8 +16,8 @@ The image's format version names the VM version, so no state grows, and the prev
 
 ## No change of the compiler
 
-A fix in the compiler's library would be shorter: two lines for `|` of an `OrderedDict`, and a list of imports for children. But it would not reach stored jobs and old clients, and would change the gas of a released case under version 4.
-So the loader finds those instructions in the bytecode (`module/observed.rs`), and gives them three opcodes that leave the inner loop only in version 2. The other opcodes are unchanged.
+A fix in the compiler's library would be shorter: two lines for `|` of an `OrderedDict`, and the import of packages for children. But it would not reach stored jobs and old clients, and would change the gas of a released case under version 4.
+So the loader finds those instructions in the bytecode (`module/observed.rs`), and gives them two opcodes that leave the inner loop only in version 2. The other opcodes are unchanged.
 
 The price is that the VM knows seven functions of the library by name, which the seeded test of copies checks. The compiler also runs a top level for its snapshot in version 1.
 

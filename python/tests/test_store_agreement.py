@@ -59,8 +59,8 @@ def test_store_gives_the_result_of_a_cluster(tmp_path: Path, body: str, expected
 @pytest.mark.parametrize(
     ("top_level", "statements", "expected", "write_count"),
     [
-        ("print('once')", "import plugin", ["plugin", "shop", "plugin again"], 0),
-        ("print('once')", "import shop, plugin", ["shop", "plugin", "plugin again"], 0),
+        ("print('once'); import plugin", "pass", ["plugin", "shop", "plugin again"], 0),
+        ("print('once'); import shop", "hop('p'); import plugin", ["shop"], 0),
         ("print('once'); hop('p'); registry.NAMES += [get('k')]", "pass", [1], 0),
         ("print('once'); hop('p'); put('k', 2)", "pass", "UnsupportedError", 1),
         ("print('once'); hop('p'); get('k')", "put('k', 2)", "UnsupportedError", 1),
@@ -102,18 +102,16 @@ def main(request):
             "VALUES['rate'] = 2; import rates; return rates.RATE",
             2,
         ),
-        ("RATE = VALUES.get('rate', 0)", "VALUES['rate'] = 2", "import rates", "UnsupportedError"),
-        ("RATE = VALUES['rate']", "VALUES['rate'] = 2", "import rates", "UnsupportedError"),
+        ("RATE = VALUES.get('rate', 0)", "VALUES['rate'] = 2", "import rates; return rates.RATE", 0),
         ("RATE = VALUES['rate']", "VALUES['rate'] = 2", "return 1", 1),
-        ("VALUES['count'] = len(VALUES)", "VALUES['rate'] = 2", "return 1", "UnsupportedError"),
+        ("VALUES['count'] = len(VALUES)", "VALUES['rate'] = 2", "return len(VALUES)", 0),
         ("hop('p'); put('k', 2)", "pass", "return 1", 1),
+        ("hop('p'); put('k', 2)", "pass", "import rates", "UnsupportedError"),
         ("hop('p'); RATE = get('k')", "pass", "import rates; return rates.RATE", 1),
-        ("raise KeyError", "pass", "return 1", 1),
-        ("VALUES['rate'] = 2; raise KeyError", "pass", "return 1", "UnsupportedError"),
-        ("class Rate(dict): pass\nRATES = [Rate(a=object()), {Rate}, len]", "pass", "import rates; return 1", 1),
+        ("VALUES['rate'] = 2; raise KeyError", "pass", "return 1", 1),
     ],
 )
-def test_child_repeats_an_import_of_a_function_as_on_a_cluster(
+def test_child_runs_only_its_own_imports_as_on_a_cluster(
     tmp_path: Path, module: str, statements: str, child_statements: str, expected: object
 ) -> None:
     header = "from meshvm import get, hop, map_parallel, put\nfrom settings import VALUES\n"
@@ -132,4 +130,17 @@ def main(request):
 """
     (tmp_path / "program.py").write_text(source)
     result = Store({"p": {"k": 1}}).run(tmp_path / "program.py")
-    assert (result.error["type"] if result.error else result.value, result.output) == (expected, "once\n")
+    assert (result.error["type"] if result.error else result.value) == expected
+    assert result.output == "once\n" * (3 if "import rates" in child_statements else 1)
+
+
+def test_child_imports_the_packages_of_its_function_without_their_output(tmp_path: Path) -> None:
+    (tmp_path / "shop").mkdir()
+    (tmp_path / "shop/__init__.py").write_text("from . import billing\nbilling.PERCENT = 20\nprint('once')")
+    (tmp_path / "shop/billing.py").write_text("PERCENT = 0\ndef add_tax(cents): return cents + PERCENT")
+    (tmp_path / "program.py").write_text(
+        "from meshvm import map_parallel\n"
+        "def main(request): from shop import billing; return map_parallel(billing.add_tax, [100, 500])"
+    )
+    result = Store().run(tmp_path / "program.py")
+    assert (result.value, result.output) == ([120, 520], "once\n")

@@ -101,7 +101,7 @@ def _run_child(
     """Return the ended child, its value or its `ChildError`, and the size of that."""
     hop_budget = parent.max_hops - parent.hop_count
     child = Execution(parent.partitions, hop_budget, parent.parameter_text, depth=parent.depth + 1)
-    child.imports, child.top_level_reads = parent.imports.copy(), parent.top_level_reads.copy()
+    child.top_level_reads = parent.top_level_reads.copy()
     token = current_execution.set(child)
     try:
         assert parent.load_function is not None

@@ -54,18 +54,6 @@ def is_at_top_level() -> bool:
 
 
 @dataclass
-class ImportedFile:
-    """What the top level of a file has done when a function imported it."""
-
-    names: set[str]
-    """The names that its code uses."""
-    own_globals: dict[tuple[str, str], list[object]] = field(default_factory=dict)
-    changes: dict[tuple[str, str], list[object] | None] = field(default_factory=dict)
-    """The globals of other files that it has changed."""
-    has_hopped: bool = False
-
-
-@dataclass
 class Execution:
     """The state of one program that runs in memory."""
 
@@ -90,10 +78,6 @@ class Execution:
     """An error other than `exhaustion` that no `except` can catch."""
     has_called_entry: bool = False
     """Whether the top level of the main file has ended."""
-    imports: dict[str, ImportedFile] = field(default_factory=dict)
-    """The modules that functions have imported, also in an ancestor, in the order in which their imports have begun."""
-    import_depth: int = 0
-    """The number of those imports that are running."""
     top_level_reads: list[tuple[str, str | None]] = field(default_factory=list)
     unrepeatable_effect: str | None = None
     """What a top level has done that a child needs, and cannot repeat."""

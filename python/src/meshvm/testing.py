@@ -21,7 +21,6 @@ from typing import Any
 
 from meshvm._children import find_definition
 from meshvm._document import measure_document
-from meshvm._imports import MAIN_MODULE_NAME, ImportObserver, select_imports
 from meshvm._program import (
     ATOMIC_ATTRIBUTE,
     RESULT_BYTES_MAX,
@@ -41,6 +40,7 @@ DEFAULT_MAX_HOPS = 10_000
 BUILTINS = {"ConflictError": ConflictError}
 """What the VM defines without an import, and CPython does not."""
 NO_DATA_ACCESS_MESSAGE = "combine() has no data access, so it cannot call hop() or map_parallel()"
+MAIN_MODULE_NAME = "<run_path>"
 PRELOADED_MODULES = "__future__ __main__ abc collections datetime decimal hashlib itertools json math meshvm re typing"
 """The modules that no file of a program hides."""
 
@@ -163,22 +163,20 @@ def _reload_function(program: str | os.PathLike[str], function: Callable[[Any], 
     definition = find_definition(function)
     assert definition is not None
     parent_module, child = sys.modules[MAIN_MODULE_NAME], current_execution.get()
-    imports, expected_reads = select_imports(child.imports, function, definition[0]), child.top_level_reads
-    child.top_level_reads = []
+    expected_reads, child.top_level_reads = child.top_level_reads, []
     try:
         with _isolate_modules(Path(program).resolve()) as namespace:
             with redirect_stdout(io.StringIO()):
                 namespace.update(runpy.run_path(os.fspath(program), BUILTINS, MAIN_MODULE_NAME))
                 child.has_called_entry = True
-                for name in imports:
-                    importlib.import_module(name)
+                module = importlib.import_module(definition[0])
             if child.top_level_reads != expected_reads:
                 child.refuse(
                     "a record that a top level reads has changed since the parent read it; "
                     "read the record in main, and pass its value in each item"
                 )
             child.partition = None
-            yield getattr(importlib.import_module(definition[0]), definition[1])
+            yield getattr(module, definition[1])
     finally:
         sys.modules[MAIN_MODULE_NAME] = parent_module
 
@@ -209,7 +207,6 @@ def _isolate_modules(program_path: Path | None) -> Iterator[dict[str, Any]]:
 
     callers_modules = remove_own_modules()
     sys.path.insert(0, str(directory))
-    sys.meta_path.insert(0, observer := ImportObserver(str(directory), packages))
     main_module = sys.modules[MAIN_MODULE_NAME] = ModuleType(MAIN_MODULE_NAME)
     try:
         yield vars(main_module)
@@ -217,7 +214,6 @@ def _isolate_modules(program_path: Path | None) -> Iterator[dict[str, Any]]:
         remove_own_modules()
         sys.modules.pop(MAIN_MODULE_NAME, None)
         sys.path.remove(str(directory))
-        sys.meta_path.remove(observer)
         sys.modules.update(callers_modules)
 
 

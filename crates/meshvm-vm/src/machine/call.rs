@@ -78,16 +78,10 @@ impl Interpreter {
                     let result = read(source);
                     match module.functions[frame.function].operations[frame.address].opcode {
                         Opcode::ReturnCopy => self.merge_parameter_etags(module, result)?,
-                        Opcode::ReturnObserved if frame.function < module.top_level_count => {
-                            self.end_import(module, false)?
-                        }
                         Opcode::ReturnObserved => self.merge_updated_etags()?,
                         _ => {}
                     }
                     return self.return_from_function(module, result);
-                }
-                Instruction::StoreGlobal { global, source } => {
-                    return self.store_import_flag(module, global.into(), read(source));
                 }
                 instruction => unreachable!("{instruction:?} is executed within its frame"),
             };

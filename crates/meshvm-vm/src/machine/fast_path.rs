@@ -238,8 +238,7 @@ impl Interpreter {
                     Opcode::Move => assign!(Some(register!(right))),
                     Opcode::MoveConstant => assign!(Some(operation.constant)),
                     Opcode::LoadGlobal => assign!(globals[GLOBALS_START + usize::from(operation.target)].to_option()),
-                    Opcode::StoreImportFlag if heap.vm_version >= 2 => exit!(Ok(Exit::Control)),
-                    Opcode::StoreGlobal | Opcode::StoreImportFlag => {
+                    Opcode::StoreGlobal => {
                         globals[GLOBALS_START + usize::from(operation.target)] = right!();
                         continue 'operations;
                     }

@@ -2,7 +2,6 @@
 
 mod constant_text;
 mod constants;
-mod files;
 mod liveness;
 mod name;
 pub(crate) mod observed;
@@ -66,7 +65,6 @@ pub struct Module {
     pub(crate) top_level_count: usize,
     /// If the module can call `map_parallel`, the index of the function that calls `main`.
     pub(crate) entry_caller: Option<usize>,
-    pub(crate) files: files::Files,
     pub(crate) constants: Vec<Value>,
     /// The objects that `constants` and `snapshot` refer to: the first words of every heap.
     pub(crate) shared_words: Vec<Value>,
@@ -192,10 +190,6 @@ impl Module {
         };
         let top_level_count = observed::count_top_levels(&functions);
         let entry_caller = observed::find_entry_caller(&functions).filter(|_| has_builtin("_native.fork"));
-        let files = entry_caller
-            .map(|_| files::Files::new(&functions, top_level_count, program.global_names.len()))
-            .unwrap_or_default();
-        observed::select_import_operations(&mut functions, &files.flags);
         observed::select_copy_returns(&mut functions);
         let has_read_set =
             !program.is_atomic && ["meshvm.put", "meshvm.put_many", "meshvm.delete"].into_iter().any(has_builtin);
@@ -207,7 +201,6 @@ impl Module {
             functions,
             top_level_count,
             entry_caller,
-            files,
             attributes: program.constants.iter().map(get_attributes).collect(),
             texts: program.constants.iter().map(|constant| ConstantText::new(constant).unwrap_or_default()).collect(),
             builtins: pool.values.iter().map(|value| REGISTRY.get_builtin(*value)).collect(),

@@ -3,7 +3,6 @@
 //! The loader finds them by their functions' names, so stored modules and those of an earlier client need no change. Each
 //! has an opcode of its own, which leaves the inner loop only in version 2.
 
-use super::files::get_assigned_global;
 use super::specialize::Opcode;
 use super::{Function, QualifiedName};
 use crate::bytecode;
@@ -39,22 +38,6 @@ pub(super) fn count_top_levels(functions: &[Function]) -> usize {
 
 pub(super) fn find_entry_caller(functions: &[Function]) -> Option<usize> {
     functions.iter().position(|function| function.code.name == ENTRY_CALLER_NAME && function.code.is_in_library())
-}
-
-/// Selects [`Opcode::StoreImportFlag`] and [`Opcode::ReturnObserved`] in the top levels that have one of `flags`.
-pub(super) fn select_import_operations(functions: &mut [Function], flags: &[Option<usize>]) {
-    for (Function { code, operations, .. }, flag) in functions.iter_mut().zip(flags).filter(|(_, flag)| flag.is_some())
-    {
-        for (instruction, operation) in code.instructions.iter().zip(operations) {
-            match operation.opcode {
-                Opcode::StoreGlobal if get_assigned_global(instruction) == *flag => {
-                    operation.opcode = Opcode::StoreImportFlag
-                }
-                Opcode::Return => operation.opcode = Opcode::ReturnObserved,
-                _ => {}
-            }
-        }
-    }
 }
 
 /// Selects [`Opcode::ReturnCopy`], and [`Opcode::ReturnObserved`] in the library's `update_dict(target, source, **entries)`.

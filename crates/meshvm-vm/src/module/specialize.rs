@@ -29,8 +29,6 @@ pub(crate) enum Opcode {
     LoadGlobal,
     /// `globals[target] = right`.
     StoreGlobal,
-    /// A `StoreGlobal` at which a top level begins or fails, in a module that can call `map_parallel`.
-    StoreImportFlag,
     LoadCell,
     CheckBound,
     /// Checks that `left` has the kind of `constant`, which has the attribute.
@@ -117,7 +115,7 @@ pub(crate) enum Opcode {
     Return,
     /// A `Return` of a library function whose result may be a plain copy of its parameters.
     ReturnCopy,
-    /// The `Return` of an imported file's top level or of `update_dict`, which leaves the inner loop from VM version 2 on.
+    /// The `Return` of the library's `update_dict`, which leaves the inner loop from VM version 2 on.
     ReturnObserved,
     Yield,
     /// A call that always leaves the inner loop.

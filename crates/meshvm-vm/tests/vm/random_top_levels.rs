@@ -1,4 +1,7 @@
-//! Random programs with packages and top levels: `map_parallel` gives the result of a loop, or `UnsupportedError`.
+//! Random programs with packages and top levels: each child gives the result of a new program that imports the child's
+//! function and calls it, whatever the parent's functions have imported. Otherwise the program ends with `UnsupportedError`.
+
+use std::collections::BTreeMap;
 
 use meshvm_vm::Outcome;
 use rand::rngs::StdRng;
@@ -6,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::children::run_tree;
-use crate::support::{Runner, format_result, get_seed_count, parse_json};
+use crate::support::{Partition, Runner, format_result, get_seed_count, parse_json};
 
 const HEADER: &str = "import registry\nfrom meshvm import add, get, hop, map_parallel, scan\n";
 /// Each imports only later ones, and its packages.
@@ -63,10 +66,21 @@ def apply(function, items):
             results.append(type(error).__name__)
     return results
 ";
+const NO_CALL: &str = "def apply(function, items): pass";
+/// Precedes all other statements of `main`, so that the compiler moves no import into the snapshot.
+const MAIN_HEADER: &str = "def main(request):\n    print('main', VALUE)\n";
+
+type Partitions = BTreeMap<String, Partition>;
+
+struct Program {
+    source: String,
+    /// For each item, the program that stands for its child.
+    child_sources: Vec<String>,
+}
 
 #[derive(Default)]
 struct Generator {
-    /// Whether the program may end with `UnsupportedError` although the loop does not.
+    /// Whether the program may end with `UnsupportedError` although no new program does.
     may_be_refused: bool,
 }
 
@@ -90,12 +104,10 @@ impl Generator {
         format!("{HEADER}NAME = {}\nVALUE = 0\n{}\n{FUNCTIONS}", later_modules.len(), statements.join("\n"))
     }
 
-    fn draw_main(&mut self, rng: &mut StdRng) -> String {
-        let mut source = format!(
-            "{}def load():\n    import {}\ndef main(request):\n",
-            self.draw_top_level(rng, &MODULES),
-            MODULES.choose(rng).unwrap().0
-        );
+    fn draw_main(&mut self, rng: &mut StdRng) -> Program {
+        let top_level = self.draw_top_level(rng, &MODULES);
+        let header = format!("{top_level}def load():\n    import {}\n{MAIN_HEADER}", MODULES.choose(rng).unwrap().0);
+        let mut source = header.clone();
         for _ in 0..rng.random_range(0..5) {
             source += &match rng.random_range(0..24) {
                 0..4 => "    hop('orders')\n".to_owned(),
@@ -109,54 +121,66 @@ impl Generator {
                 _ => format!("    import {}\n", MODULES.choose(rng).unwrap().0),
             };
         }
-        let function = match MODULES.get(rng.random_range(0..=MODULES.len())) {
-            Some((name, _)) => {
-                source += &format!("    from {name} import visit as function\n");
-                "function"
-            }
-            None => "visit",
+        let import = match MODULES.get(rng.random_range(0..=MODULES.len())) {
+            Some((name, _)) => format!("from {name} import visit as function"),
+            None => "function = visit".to_owned(),
         };
         let items = ["1, 2", "1, 0, 2", "'nested', 1", "'tariff', 2", "0, 'nested'", "1, 'unsupported'", "'tables', 1"];
         let items = items.choose(rng).unwrap();
-        // A file that only the children import runs in each of them.
-        source += if items.contains("tables") { "    import tables\n" } else { "" };
-        format!("{source}    return registry.apply({function}, [{items}])\n")
+        let format_call =
+            |items: &str| format!("    {import}\n    print('call')\n    return registry.apply(function, [{items}])\n");
+        let child_sources = items.split(", ").map(|item| header.clone() + &format_call(item)).collect();
+        Program { source: source + &format_call(items), child_sources }
     }
 }
 
-fn run_program(source: &str, modules: &[(&str, String)], implementation: &str) -> (Outcome, Runner) {
+fn run_program(source: &str, modules: &[(&str, String)], implementation: &str, partitions: &mut Partitions) -> Outcome {
     let registry = format!("EVENTS = []\nFACTOR = 1\nSETTINGS = {{}}\n{implementation}");
     let files = modules.iter().map(|(path, text)| (*path, text.as_str())).chain([("registry.py", registry.as_str())]);
     let mut runner = Runner::with_modules(source, &Vec::from_iter(files.chain(CONFIGURED_MODULES)));
-    runner.partitions.insert("settings".to_owned(), [("rate".to_owned(), parse_json(r#"{"count": 5}"#).into())].into());
+    runner.partitions = std::mem::take(partitions);
     let outcome = run_tree(&mut runner);
-    runner.partitions.retain(|_, records| !records.is_empty());
-    (outcome, runner)
+    partitions.extend(runner.partitions.into_iter().filter(|(_, records)| !records.is_empty()));
+    outcome
+}
+
+fn find_main_line(outcome: &Outcome) -> Option<&str> {
+    outcome.output.lines().find(|line| line.starts_with("main "))
 }
 
 #[test]
-fn children_give_the_result_of_a_loop_or_an_explicit_error() {
+fn child_gives_the_result_of_a_new_program_or_an_explicit_error() {
     let (seed_count, mut completed_count) = (get_seed_count(300), 0);
     for seed in 0..seed_count {
         let (rng, mut generator) = (&mut StdRng::seed_from_u64(seed), Generator::default());
         let draw_module = |index: usize| (MODULES[index].1, generator.draw_top_level(rng, &MODULES[index + 1..]));
         let modules: Vec<_> = (0..MODULES.len()).map(draw_module).collect();
-        let source = generator.draw_main(rng);
-        let [(expected, loop_runner), (actual, runner)] =
-            [LOOP, PARALLEL].map(|text| run_program(&source, &modules, text));
+        let Program { source, child_sources } = generator.draw_main(rng);
+        let settings = [("rate".to_owned(), parse_json(r#"{"count": 5}"#).into())].into();
+        let mut partitions = Partitions::from([("settings".to_owned(), settings)]);
+        let mut expected_partitions = partitions.clone();
+        let actual = run_program(&source, &modules, PARALLEL, &mut partitions);
+        let parent = run_program(&source, &modules, NO_CALL, &mut expected_partitions);
         let context = format!("seed {seed}: {}\n{source}\n{modules:#?}", format_result(&actual));
+        assert_eq!(partitions["settings"], expected_partitions["settings"], "{context}");
+        let run_child = |source: &String| run_program(source, &modules, LOOP, &mut expected_partitions);
+        let children: Vec<_> = child_sources.iter().map(run_child).collect();
         if let Some(error) = &actual.error {
-            assert!(
-                error.type_name == "UnsupportedError" && (generator.may_be_refused || expected.error.is_some()),
-                "{context}"
-            );
-            assert_eq!(runner.partitions["settings"], loop_runner.partitions["settings"], "{context}");
-        } else {
-            assert_eq!(format_result(&actual), format_result(&expected), "{context}");
-            assert_eq!((actual.output, runner.partitions), (expected.output, loop_runner.partitions), "{context}");
-            assert!(actual.usage.gas_used < expected.usage.gas_used + 1_000_000, "{context}");
-            completed_count += 1;
+            let may_fail = generator.may_be_refused || children.iter().any(|child| child.error.is_some());
+            assert!(error.type_name == "UnsupportedError" && may_fail, "{context}");
+            continue;
         }
+        let (mut expected_values, mut expected_output) = (Vec::new(), parent.output.clone());
+        for child in &children {
+            assert!(child.error.is_none() && find_main_line(child) == find_main_line(&parent), "{context}");
+            let list = format_result(child);
+            expected_values.push(list[1..list.len() - 1].to_owned());
+            expected_output += child.output.split_once("call\n").unwrap().1;
+        }
+        assert_eq!(format_result(&actual), format!("[{}]", expected_values.join(",")), "{context}");
+        assert_eq!((actual.output, partitions), (expected_output, expected_partitions), "{context}");
+        assert!(actual.usage.gas_used < parent.usage.gas_used + 1_000_000, "{context}");
+        completed_count += 1;
     }
     assert!(2 * completed_count > seed_count, "only {completed_count} of {seed_count} programs have completed");
 }

@@ -112,7 +112,7 @@ impl Interpreter {
         let items = ends.windows(2).map(|ends| documents.slice(ends[0]..ends[1])).collect();
         let prefix = match self.heap.vm_version {
             1 => Vec::new(),
-            _ => [VERSION_2_MARKER, &self.prepare_replay(module, entry.definition)?.encode()].concat(),
+            _ => [VERSION_2_MARKER, &self.prepare_replay(module, entry.definition).encode()].concat(),
         };
         self.pending_fork =
             Some(PendingFork { entry, items, returns_exceptions: returns_exceptions == Value::TRUE, prefix });

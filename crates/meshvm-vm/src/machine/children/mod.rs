@@ -4,10 +4,8 @@
 //! The image of a child, and of a program that has forked, has a [`Trailer`] after the name of its partition. Other
 //! programs pay nothing for all this.
 
-mod digests;
 mod entry;
 mod fork;
-mod imports;
 mod join;
 mod top_levels;
 

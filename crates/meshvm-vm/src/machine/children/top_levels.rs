@@ -1,4 +1,5 @@
-//! A child gets its globals by a *replay* of the top level of the main file, and of some [imports](super::imports).
+//! A child gets its globals by a *replay* of the top level of the main file, and then imports the file of its function.
+//! Any other file runs when the child's code imports it.
 //!
 //! That gives the parent's globals only if the replay reads the same records, and is harmless only if it writes none. So
 //! from VM version 2 on, a program that can call `map_parallel` observes its top levels. One that a snapshot replaces has
@@ -8,7 +9,6 @@ use meshvm_document::hash_bytes;
 use serde::{Deserialize, Serialize};
 
 use super::entry::get_name;
-use super::imports::Imports;
 use crate::Host;
 use crate::builtins::StopFunction;
 use crate::fault::{Result, unsupported};
@@ -20,20 +20,12 @@ use crate::value::{Kind, Value};
 /// What the top levels of a program have done. Each top level is named by the index of its function.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::machine) struct TopLevels {
-    pub(super) imports: Imports,
     /// A hash of all that the top level of the main file has read, with the files that it imports.
     read_digest: u64,
-    /// The first top level that a child needs, and cannot replay.
-    pub(super) unrepeatable: Option<(usize, Effect)>,
+    /// The first top level that has written a record before the call of the entry.
+    first_writer: Option<usize>,
     /// Present in a child until it calls its function.
     replay: Option<Replay>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Effect {
-    Write,
-    /// The importing function has caught the exception, and the changes of the top level to another file remain.
-    Exception,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,12 +56,22 @@ impl TopLevels {
     }
 }
 
-pub(super) fn describe_file(module: &Module, top_level: usize) -> &str {
+fn describe_file(module: &Module, top_level: usize) -> &str {
     get_name(module, top_level).file.unwrap_or("the main file")
 }
 
+/// The top levels that an import of the file `path` runs, in reverse order: its own, and then those of its packages from the
+/// innermost on. A top level does nothing from its second call on.
+fn list_imports(module: &Module, path: &str) -> Vec<usize> {
+    let directories = path.rmatch_indices('/').map(|(index, _)| &path[..index]);
+    let packages = directories.map(|directory| format!("{directory}/__init__.py")).filter(|package| package != path);
+    let find_file =
+        |path: String| (0..module.top_level_count).find(|index| get_name(module, *index).file == Some(&path));
+    std::iter::once(path.to_owned()).chain(packages).filter_map(find_file).collect()
+}
+
 /// Whether the top level of the main file, which is the first of `frames`, has ended with the call of the entry.
-pub(super) fn has_called_entry(module: &Module, frames: &[Frame]) -> bool {
+fn has_called_entry(module: &Module, frames: &[Frame]) -> bool {
     frames.get(1).is_some_and(|frame| Some(frame.function) == module.entry_caller)
 }
 
@@ -100,7 +102,7 @@ impl Interpreter {
                 describe_file(module, top_level)
             ));
         }
-        self.stop.is_repetition = self.top_levels.is_replaying() || self.top_levels.imports.is_repeating();
+        self.stop.is_repetition = self.top_levels.is_replaying();
         let result = function(&mut self.heap, &mut self.stop, host, arguments);
         self.stop.is_repetition = false;
         let result = result?;
@@ -108,7 +110,7 @@ impl Interpreter {
             return Ok(result);
         }
         if is_write {
-            self.top_levels.unrepeatable.get_or_insert((top_level, Effect::Write));
+            self.top_levels.first_writer.get_or_insert(top_level);
             return Ok(result);
         }
         // Each record is encoded by itself, because it may have the maximum nesting.
@@ -128,26 +130,20 @@ impl Interpreter {
 
     /// Ends the program if its children could not replay its top levels.
     pub(super) fn check_top_levels(&self, module: &Module) -> Result<()> {
-        let Some((top_level, effect)) = self.top_levels.unrepeatable else { return Ok(()) };
-        let (problem, advice) = match effect {
-            Effect::Write => ("has written a record", "move the write into main"),
-            Effect::Exception => (
-                "has changed another file and raised an exception",
-                "import that file at the top level of the main file",
-            ),
-        };
+        let Some(top_level) = self.top_levels.first_writer else { return Ok(()) };
         Err(unsupported!(
-            "map_parallel() cannot be called after the top level of {} {problem}, because each child runs that top level \
-             again; {advice}",
+            "map_parallel() cannot be called after the top level of {} has written a record, because each child runs that \
+             top level again; move the write into main",
             describe_file(module, top_level)
         ))
     }
 
     /// Returns the initial value for a child whose function has the index `definition`.
-    pub(super) fn prepare_replay(&self, module: &Module, definition: usize) -> Result<TopLevels> {
-        let (imports, pending_imports) = self.select_imports(module, definition)?;
+    pub(super) fn prepare_replay(&self, module: &Module, definition: usize) -> TopLevels {
+        let pending_imports =
+            get_name(module, definition).file.map_or_else(Vec::new, |path| list_imports(module, path));
         let replay = Replay { pending_imports, expected_read_digest: self.top_levels.read_digest };
-        Ok(TopLevels { imports, replay: Some(replay), ..TopLevels::default() })
+        TopLevels { replay: Some(replay), ..TopLevels::default() }
     }
 
     /// Precedes the call of a child's function. Discards the partition of the replay.
