@@ -8,4 +8,4 @@
 - **Other callers of the rule:** Grandchildren, and `meshvm.testing`.
 - **Cost:** Each child pays the gas of those packages.
 - **Still open:** A child does not see what another import of its parent's functions has changed (`child_sees_what_an_import_of_its_parent_has_changed_in_another_file`), unless the compiler has moved that import into the snapshot (`print_at_the_top_level_changes_no_global_of_a_child`). Both tests are expected to fail.
-- **Tests:** `child_runs_the_packages_of_its_function`, and `child_gives_the_result_of_a_new_program_or_an_explicit_error` on generated programs. `test_child_imports_the_packages_of_its_function_without_their_output` covers `meshvm.testing`.
+- **Tests:** `child_runs_the_packages_of_its_function`, `child_runs_the_outermost_package_first`, and `child_gives_the_result_of_a_new_program_or_an_explicit_error` on generated programs. `test_child_imports_the_packages_of_its_function_without_their_output` covers `meshvm.testing`.

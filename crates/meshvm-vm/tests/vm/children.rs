@@ -457,6 +457,18 @@ fn child_runs_the_packages_of_its_function() {
 }
 
 #[test]
+fn child_runs_the_outermost_package_first() {
+    let modules = [
+        ("registry.py", "EVENTS = []"),
+        ("shop/__init__.py", "import registry\nregistry.EVENTS.append(1)"),
+        ("shop/tax/__init__.py", "import registry\nregistry.EVENTS.append(2)"),
+        ("shop/tax/a.py", "import registry\nregistry.EVENTS.append(3)\ndef list_events(item): return registry.EVENTS"),
+    ];
+    let body = "from shop.tax.a import list_events; return map_parallel(list_events, [0])";
+    assert_eq!(evaluate_with_modules(body, &modules), "[[1,2,3]]");
+}
+
+#[test]
 fn child_has_neither_the_output_nor_the_partition_of_a_top_level() {
     let body =
         " return map_parallel(f, [1, 2], True)[1].type\ndef f(item): print(item); get('k')\nprint('top'); hop('a')";
