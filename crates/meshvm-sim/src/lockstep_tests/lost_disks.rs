@@ -266,3 +266,27 @@ fn recovery_refuses_a_survivor_of_the_metadata_shard_with_the_previous_release()
         assert!(outcome.err().is_none_or(|error| error.to_string().contains("restart that node with the release")));
     }
 }
+
+/// Node 2 is the only voter that still knows of the write, by the floor that its empty disk has got from the leader.
+#[test]
+fn operator_gives_up_no_entry_that_a_lost_disk_has_helped_to_commit() {
+    let mut cluster = Cluster::initialize(1, Config::default());
+    let lacks_voter = |sender, recipient, _: &PeerMessage| sender != VOTER && recipient != VOTER;
+    let response = cluster.call_shard_with_filter(ShardId::METADATA, build_job_creation(&cluster, "confirmed"), lacks_voter);
+    assert!(matches!(response, Response::Catalog(_)), "{response:?}");
+    cluster.restart_from_copy(CANDIDATE, &Default::default());
+    cluster.run_for(Duration::from_secs(1), |sender, _, message| {
+        let text = format!("{message:?}");
+        sender != FIRST_LEADER || (text.contains("Rejoin") && !text.contains("Append") && !text.contains("SnapshotOffer"))
+    });
+    cluster.get_member(FIRST_LEADER).node = None;
+    cluster.run_connected();
+    let ReplicaRecoveryState { floor, last_entry, .. } = cluster.get_recovery_state(CANDIDATE);
+    assert!(floor > last_entry.max(cluster.get_recovery_state(VOTER).last_entry), "floor is {floor:?}");
+
+    let options = AcceptanceOptions { absent_nodes: [FIRST_LEADER].into(), ..Default::default() };
+    let (map, deadline) = (cluster.build_map(), cluster.now + RECOVERY_TIMEOUT);
+    let transport = LockstepTransport { cluster: RefCell::new(&mut cluster), deadline };
+    accept_disks(&transport, &map, &options).now_or_never().unwrap().unwrap_err();
+    assert_eq!(cluster.find_leader(ShardId::METADATA), None);
+}
