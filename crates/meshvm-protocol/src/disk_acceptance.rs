@@ -6,10 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::recovery_procedure::fetch_states;
-use crate::{
-    CLUSTER_VERSION_5, ClusterMap, Epoch, Incarnation, NodeId, NodeRecoveryState, RecoveryTransport,
-    ReplicaRecoveryState, Request, ShardId,
-};
+use crate::{ClusterMap, NodeId, NodeRecoveryState, RecoveryTransport, ReplicaRecoveryState, Request, ShardId};
 
 /// Why a shard does not serve after two of its replicas have restarted together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +72,7 @@ pub struct PinState {
 /// What the operator states.
 #[derive(Clone, Debug, Default)]
 pub struct AcceptanceOptions {
-    /// Also accepts the shards that wait for other shards, have two old disks, or wait for an entry that no disk has.
+    /// Also accepts the shards that wait for other shards or have two old disks.
     pub is_forced: bool,
     /// Their processes have ended, and the disks of their peers are no old copies.
     pub absent_nodes: BTreeSet<NodeId>,
@@ -133,60 +130,6 @@ impl DiskAcceptance {
             .chain(self.rejoining_shards.iter().map(|&(shard, _)| shard))
             .chain(self.pins.iter().map(|&(shard, _)| shard))
     }
-}
-
-/// Gives up the entries that a replica has heard of, and that no remaining disk has. They were not committed unless one of those
-/// disks is old, which the operator denies and an audit checks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FloorLowering {
-    /// The process that has reported `floor`.
-    pub boot_id: u64,
-    pub shard: ShardId,
-    pub floor: (Epoch, u64),
-    /// The end of the best log among the voters of the shard.
-    pub last_entry: (Epoch, u64),
-}
-
-/// Returns nothing unless all voters of `shard` that are not absent have ended their rejoins without a leader.
-fn select_unreachable_floors(
-    shard: ShardId,
-    replicas: &[(NodeId, &ReplicaRecoveryState)],
-    states: &BTreeMap<NodeId, NodeRecoveryState>,
-    options: &AcceptanceOptions,
-) -> Vec<(NodeId, FloorLowering)> {
-    let configurations = replicas.iter().map(|(_, replica)| replica.configuration);
-    let Some(configuration) = configurations.max_by_key(|configuration| configuration.version) else {
-        return Vec::new();
-    };
-    let members = Vec::from_iter(replicas.iter().filter(|(node, _)| configuration.has_voter(*node)));
-    let silent_nodes = BTreeSet::from_iter(configuration.iter_voters().filter(|node| !states.contains_key(node)));
-    let last_entry = members.iter().map(|(_, replica)| replica.last_entry).max().unwrap_or_default();
-    let is_permitted = (options.is_forced || !silent_nodes.is_empty())
-        && silent_nodes.is_subset(&options.absent_nodes)
-        && members.iter().all(|(_, replica)| !replica.is_leader && !replica.is_rejoining())
-        // A configuration and a recovery are known to be committed.
-        && last_entry >= configuration.entry
-        && members.iter().all(|(_, replica)| {
-            Incarnation::from_number(replica.floor.1) <= Incarnation::from_number(last_entry.1)
-        });
-    let waiting_members = members.into_iter().filter(|(_, replica)| is_permitted && replica.floor > last_entry);
-    waiting_members
-        .map(|&(node, replica)| {
-            (node, FloorLowering { boot_id: states[&node].boot_id, shard, floor: replica.floor, last_entry })
-        })
-        .collect()
-}
-
-fn list_floor_lowerings(
-    map: &ClusterMap,
-    states: &BTreeMap<NodeId, NodeRecoveryState>,
-    options: &AcceptanceOptions,
-) -> Vec<(NodeId, FloorLowering)> {
-    let mut shards = BTreeMap::<_, Vec<_>>::new();
-    for (&node, state) in states.iter().filter(|_| map.get_cluster_version() >= CLUSTER_VERSION_5) {
-        state.replicas.iter().for_each(|replica| shards.entry(replica.shard).or_default().push((node, replica)));
-    }
-    shards.iter().flat_map(|(&shard, replicas)| select_unreachable_floors(shard, replicas, states, options)).collect()
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -256,14 +199,10 @@ pub async fn accept_disks(
         };
         let waiting_replica =
             replicas().find(|replica| options.permits_rejoin(replica) || options.select_pin(replica).is_some());
-        let lowerings = list_floor_lowerings(&map, &states, options);
-        let awaited_shard = awaited_shard.or(lowerings.first().map(|(_, lowering)| lowering.shard));
         let Some(shard) = awaited_shard.or(waiting_replica.map(|replica| replica.shard)) else {
             return Ok(accepted_shards);
         };
-        accepted_shards.extend(lowerings.iter().map(|(_, lowering)| lowering.shard));
-        let lowerings = lowerings.into_iter().map(|(node, lowering)| (node, Request::LowerFloor(lowering)));
-        let mut requests = Vec::from_iter(lowerings);
+        let mut requests = Vec::new();
         for (&node, state) in &states {
             if let Some(acceptance) = DiskAcceptance::select_shards(state, options) {
                 accepted_shards.extend(acceptance.iter_shards());

@@ -57,9 +57,7 @@ pub use cut::{
     CutStatus,
 };
 pub use cut_transfers::{CutTransfer, TRANSFER_PAGE_LENGTH, TransferName, TransferRequest};
-pub use disk_acceptance::{
-    AcceptanceError, AcceptanceOptions, AuditState, DiskAcceptance, FloorLowering, PinState, accept_disks,
-};
+pub use disk_acceptance::{AcceptanceError, AcceptanceOptions, AuditState, DiskAcceptance, PinState, accept_disks};
 pub use disk_space::{DiskSpace, FullDisk, SpaceUse};
 pub use feed::{
     BlockEnd, BlockPosition, ChangeSource, FEED_COUNT_MAX, FEED_JOB_COUNT_MAX, Feed, FeedChange, FeedDefinition,

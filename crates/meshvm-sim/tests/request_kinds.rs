@@ -11,14 +11,12 @@ use meshvm_sim::{Fault, FaultKind, Mode, NetworkConditions, Scenario, Target, ru
 
 const SEED_COUNT_MAX: u64 = 200;
 
-const EXEMPT_KINDS: [&str; 7] = [
+const EXEMPT_KINDS: [&str; 6] = [
     // `meshvm-admin` sends these, and `machine.rs` stands in for it.
     "Request::GetInitialization",
     "Request::Initialize",
     // `meshvm-admin` and the command line send it, and `faults.rs` stands in for them.
     "Request::AcceptDisks",
-    // Only the command line sends it, and `lockstep_tests/lost_disks.rs` runs that procedure.
-    "Request::LowerFloor",
     // Random faults rarely lead to these, so `scripted/disk_loss.rs` has a test that requires each.
     "ClusterRequest::ReportLostResults",
     "RestoreRequest::LoadResults",

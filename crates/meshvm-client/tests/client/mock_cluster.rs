@@ -221,7 +221,6 @@ impl State {
             | Request::OverrideShard(_)
             | Request::Task(_)
             | Request::PrepareVersion(_)
-            | Request::LowerFloor(_)
             | Request::AcceptDisks(_) => unreachable!("the client sent {request:?}"),
             Request::GetNodeStatus => {
                 self.node_status_request_count += 1;

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use meshvm_protocol::{
-    ClusterRequest, ClusterResponse, FeedUsage, FloorLowering, HotPartition, Initialization, NodeRecoveryState,
-    NodeStatus, ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
+    ClusterRequest, ClusterResponse, FeedUsage, HotPartition, Initialization, NodeRecoveryState, NodeStatus,
+    ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
 };
 
 use super::Node;
@@ -16,7 +16,6 @@ use crate::membership::prepare_version;
 use crate::metrics::Distributions;
 use crate::recovery::accept_disks;
 use crate::replica::Replica;
-use crate::state::EntryId;
 
 impl Node {
     pub(super) fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), FatalError> {
@@ -60,13 +59,6 @@ impl Node {
                 Some(replica) => replica.override_shard(request, &mut self.raft_services, &mut self.context)?,
                 None => Response::Error(RequestError::Invalid(format!("the node has no shard {}", request.shard))),
             },
-            Request::LowerFloor(FloorLowering { boot_id, shard, floor, last_entry }) => {
-                if let Some(replica) = self.replicas.get_mut(&shard).filter(|_| self.context.boot_id == boot_id) {
-                    let [floor, last_entry] = [floor, last_entry].map(|(epoch, index)| EntryId { epoch, index });
-                    replica.group.lower_floor(floor, last_entry, &self.context);
-                }
-                Response::Done
-            }
             Request::AcceptDisks(request) => {
                 accept_disks(request, &mut self.replicas, &self.raft_services, &mut self.context)
             }

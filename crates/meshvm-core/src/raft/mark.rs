@@ -43,7 +43,7 @@ impl Group {
         !self.mark.is_unconfirmed() && self.entries().applied_index() >= self.confirmation_index
     }
 
-    /// Makes the shard wait for another audit.
+    /// Makes the shard wait for another audit. The replica must lead.
     pub(crate) fn raise_mark(&mut self) {
         self.mark.raise_generation(false);
     }

@@ -476,18 +476,6 @@ impl Group {
         self.floor.unwrap_or_default().max(get_override_entry(self.epoch()))
     }
 
-    /// See `FloorLowering`. The mark makes the other shards check the operator's claim.
-    pub(crate) fn lower_floor(&mut self, floor: EntryId, last_entry: EntryId, context: &Context) {
-        if self.rejoin.is_none() && self.floor == Some(floor) && (self.get_last_entry()..floor).contains(&last_entry) {
-            tracing::warn!(shard = %self.shard, ?floor, ?last_entry, "the operator has given up the entries that no disk has");
-            (self.floor, self.learned_floor) = (Some(last_entry), Some(last_entry));
-            if !self.mark.is_unconfirmed() {
-                self.raise_mark();
-            }
-            self.schedule_first_campaign(context);
-        }
-    }
-
     pub(crate) fn has_seen_loss(&self, context: &Context) -> bool {
         self.rejoin.as_ref().is_some_and(|rejoin| rejoin.obstacle.is_some())
             && self.configurations.committed.has_member(context.node)
@@ -619,8 +607,7 @@ Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
                 silent_peers if !silent_peers.is_empty() => format!("no leader: no heartbeat from {silent_peers}"),
                 _ if self.get_last_entry() < self.get_floor() => format!(
                     "no leader: waits for a candidate with log index {}; if this lasts, the replica that had it has \
-                     lost it; if no other disk is an old copy, it was not committed, and `meshvm cluster accept-disks \
-                     --force` keeps all programs; otherwise `meshvm cluster recover` accepts the loss",
+                     lost it, and `meshvm cluster recover` accepts the loss",
                     self.get_floor().index
                 ),
                 _ => "no leader: an election is in progress".to_owned(),

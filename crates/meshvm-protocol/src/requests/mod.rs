@@ -26,8 +26,8 @@ pub use self::records::{
     WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
 use crate::{
-    AccessRole, CatalogId, ClusterMap, DiskAcceptance, FencedRequest, FloorLowering, FoundingId, NodeId, ShardId,
-    ShardOverride, TaskRequest,
+    AccessRole, CatalogId, ClusterMap, DiskAcceptance, FencedRequest, FoundingId, NodeId, ShardId, ShardOverride,
+    TaskRequest,
 };
 
 /// The size at which a batch of launches, records or results is closed. One item may exceed it.
@@ -71,8 +71,6 @@ pub enum Request {
     GetLeaders,
     /// Any node that supports this cluster version answers `Done`, once earlier releases refuse its data directory.
     PrepareVersion(u32),
-    /// Returns `Done`. `GetRecoveryState` shows the effect. Needs cluster version 5.
-    LowerFloor(FloorLowering),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -121,7 +119,6 @@ impl Request {
             Self::Initialize { .. }
             | Self::OverrideShard(_)
             | Self::AcceptDisks(_)
-            | Self::LowerFloor(_)
             | Self::CompactStore
             | Self::PrepareVersion(_)
             | Self::Task(_) => AccessRole::Admin,

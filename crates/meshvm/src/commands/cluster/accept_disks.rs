@@ -17,7 +17,7 @@ use crate::text::format_count;
 #[derive(Args)]
 #[command(group(ArgGroup::new("absent_nodes").multiple(true)))]
 pub(super) struct Arguments {
-    /// Also accept the shards that wait for a stalled shard, although its nodes may have proof of an old disk, or for an entry that no disk has
+    /// Also accept the shards that wait for a stalled shard, although its nodes may have proof of an old disk
     #[arg(long)]
     force: bool,
     /// Let the replicas that wait only for these nodes go on, because the nodes' processes have ended and the other disks are no old copies
