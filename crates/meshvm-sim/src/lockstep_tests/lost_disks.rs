@@ -70,6 +70,9 @@ impl RecoveryTransport for LockstepTransport<'_> {
     }
 
     async fn wait_before_retry(&self) -> Result<(), String> {
+        if self.cluster.borrow().now >= self.deadline {
+            return Err(format!("the command has exceeded {RECOVERY_TIMEOUT:?}"));
+        }
         self.advance_cluster();
         Ok(())
     }
