@@ -303,6 +303,9 @@ impl State {
                 job.apply_event(event);
                 Response::Catalog(CatalogResponse::Job(job.clone().into()))
             }
+            ShardRequest::Jobs(JobRequest::GetJobDefinition { .. }) => {
+                Response::Jobs(JobResponse::JobDefinition(Some(crate::runs::create_definition())))
+            }
             // As if all launches came from concurrent runs, so that only `Launch` finds a conflict.
             ShardRequest::Jobs(JobRequest::ReadLaunches { .. }) => Response::Jobs(JobResponse::Launches(Vec::new())),
             ShardRequest::Jobs(JobRequest::Launch { job, launches, run_id, .. }) => {

@@ -277,12 +277,14 @@ fn recovery_refuses_a_survivor_of_the_metadata_shard_with_the_previous_release()
 fn operator_gives_up_no_entry_that_a_lost_disk_has_helped_to_commit() {
     let mut cluster = Cluster::initialize(1, Config::default());
     let lacks_voter = |sender, recipient, _: &PeerMessage| sender != VOTER && recipient != VOTER;
-    let response = cluster.call_shard_with_filter(ShardId::METADATA, build_job_creation(&cluster, "confirmed"), lacks_voter);
+    let response =
+        cluster.call_shard_with_filter(ShardId::METADATA, build_job_creation(&cluster, "confirmed"), lacks_voter);
     assert!(matches!(response, Response::Catalog(_)), "{response:?}");
     cluster.restart_from_copy(CANDIDATE, &Default::default());
     cluster.run_for(Duration::from_secs(1), |sender, _, message| {
         let text = format!("{message:?}");
-        sender != FIRST_LEADER || (text.contains("Rejoin") && !text.contains("Append") && !text.contains("SnapshotOffer"))
+        sender != FIRST_LEADER
+            || (text.contains("Rejoin") && !text.contains("Append") && !text.contains("SnapshotOffer"))
     });
     cluster.get_member(FIRST_LEADER).node = None;
     cluster.run_connected();
