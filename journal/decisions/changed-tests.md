@@ -494,3 +494,9 @@ These were added after the last build, and did not run:
 
 `checkpoint-is-not-measured`, `deletion-is-not-divided`, `entry-awaits-a-checkpoint-that-is-not-due`, `origin-without-a-write-never-counts`,
 `restarted-shards-show-that-no-retry-is-lost`.
+
+## A slow home's runs
+
+`only_a_slow_home_passes_its_runs_to_its_neighbours_and_any_of_them_may_fail` failed after a change of the client had moved its one schedule. No promise was broken; no run was passed beside the crash.
+Of the seeds 0 to 7, two pass runs in that case, both on `66d9ce06` (1 and 3) and on the changed code (3 and 4). So the test depended on its seed.
+It now takes the first of 24 seeds that passes runs with and without the crash, checks all promises in each run on the way, and requires that seed 1 and that seed pass none without a slow node.

@@ -70,8 +70,9 @@ impl RecoveryTransport for LockstepTransport<'_> {
     }
 
     async fn wait_before_retry(&self) -> Result<(), String> {
-        if self.cluster.borrow().now >= self.deadline {
-            return Err(format!("the command has exceeded {RECOVERY_TIMEOUT:?}"));
+        // The requests that follow take time too.
+        if self.cluster.borrow().now + Duration::from_secs(5) >= self.deadline {
+            return Err("the command has timed out".to_owned());
         }
         self.advance_cluster();
         Ok(())
