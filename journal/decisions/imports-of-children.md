@@ -24,6 +24,7 @@ The chosen rule depends only on the path of the function's file. A child behaves
 ## Costs and limits
 
 - A child does not see what a file that a function of its parent has imported has changed in another file. That differs from a loop, as any other change by a function does, and as in VM version 1.
+- A package runs before the child's function can configure it. VM version 1 gave such a program the values of a loop ([B1580](../bugs/B1580-child-runs-its-package-before-its-configuration.md)).
 - The compiler moves the imports at the very start of `main` into the snapshot if it can make one, and children then see their changes. That stays open.
   The VM cannot tell those imports from later ones without a new analysis of the bytecode. A change of the compiler would alter the results and the gas of VM version 1, and would not reach stored jobs.
 - A file that a function of the parent has imported reads its records anew in a child, and nothing compares them with the parent's. That holds for the function's own file too.

@@ -38,7 +38,7 @@ BUGS = {
         "jobs/lost_retries.rs",
         "numbers.contains(&job.number.0))",
         "numbers.contains(&job.number.0) && false)",
-        "lost_retry_whose_origin_an_interrupted_deletion_has_purged_does_not_run_again",
+        "lost_retry_whose_origin_every_shard_has_purged_does_not_run_again",
     ),
     "origin-without-a-write-never-counts": plant_in_client(
         "jobs/lost_retries.rs",
@@ -54,7 +54,7 @@ BUGS = {
     ),
     "separate-retry-without-writes-loses-its-origin": Bug(
         (Edit("leader/jobs/retry_origins.rs", "if origin.is_separate ||", "if"),),
-        mode_arguments=("--beyond-promise",),
+        test_name=ORIGIN_TEST,
     ),
     "run-launches-a-lost-job": Bug(
         (Edit("jobs/run/launcher.rs", "needs_definition.then_some(None)", "None", crate="meshvm-client"),),

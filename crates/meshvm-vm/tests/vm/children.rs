@@ -569,6 +569,24 @@ def main(request): import plugin; return map_parallel(f, [1])"
 }
 
 #[test]
+#[should_panic(expected = "the package has run before the configuration")]
+fn child_runs_its_package_after_the_configuration_that_its_function_loads() {
+    let body = "import settings; settings.load(); from shop.billing import f; return [f(1)] + map_parallel(f, [1])";
+    let modules = [
+        ("settings.py", "RATES = {}\ndef load(): RATES['percent'] = 20"),
+        ("shop/__init__.py", "import shop.tariff"),
+        ("shop/tariff.py", "import settings\nPERCENT = settings.RATES.get('percent', 0)"),
+        (
+            "shop/billing.py",
+            "import settings\ndef f(n): settings.load(); from shop import tariff; return tariff.PERCENT",
+        ),
+    ];
+    let actual = evaluate_with_modules(body, &modules);
+    assert_ne!(actual, "[20,0]", "the package has run before the configuration");
+    assert_eq!(actual, "[20,20]");
+}
+
+#[test]
 fn replayed_read_hides_no_conflict() {
     for read in ["get('k')", "scan()"] {
         let source = format!(

@@ -194,6 +194,22 @@ fn lost_retry_whose_origin_an_interrupted_deletion_has_purged_does_not_run_again
 }
 
 #[test]
+fn lost_retry_whose_origin_every_shard_has_purged_does_not_run_again() {
+    let bank = Bank::start_with_payments(false);
+    let job = bank.get_job_number("pay");
+    bank.lose_catalog_entries(|| {
+        bank.run_command(bank.prepare_retry_on_one_shard()).assert_success();
+        for shard in bank.client.map().data_shards() {
+            for request in [JobRequest::CloseJob { job }, JobRequest::PurgeJob { job }] {
+                bank.runtime.block_on(bank.client.send_request(shard, ShardRequest::Jobs(request))).unwrap();
+            }
+        }
+    });
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+}
+
+#[test]
 fn lost_retry_whose_writes_an_import_brings_back_does_not_run_again() {
     let bank = Bank::start_with_payments(false);
     bank.run_and_forget_command(bank.prepare_retry_on_one_shard());
