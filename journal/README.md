@@ -34,6 +34,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Consistent export](decisions/consistent-export.md)
 - [The structure of the core](decisions/core-structure.md)
 - [The cost of a stop between hosts](decisions/cost-between-hosts.md)
+- [Cluster version 5 leaves the throughput unchanged, and slows a lone program](decisions/cost-of-version-5.md)
 - [CPU per stop, and the roofline of the main job](decisions/cpu-per-stop.md)
 - [The custody chain, and what a checkpoint writes](decisions/custody-chain.md)
 - [The hop: one replicated commit per stop](decisions/custody-protocol.md)
@@ -433,6 +434,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1560: The audit misses a lost transfer that a later one has overtaken](bugs/B1560-audit-misses-an-overtaken-transfer.md)
 - [B157: a merge from a DataFrame set other rows' fields to null](bugs/B157-dataframe-merge-erases-fields.md)
 - [B158: a surviving node refuses the calls of a job that was forgotten and created again](bugs/B158-forgotten-job-blocks-calls.md)
+- [B1580: a child runs its function's package before the function has configured it](bugs/B1580-child-runs-its-package-before-its-configuration.md)
 - [B159: an idle client did not find the members that replaced all it knew](bugs/B159-idle-client-ignores-addresses.md)
 - [B160: an incomplete restore accepts the restore of a backup without jobs](bugs/B160-restore-during-restore.md)
 - [B161: an interrupted recovery left jobs with lost results listed as completed](bugs/B161-recovery-keeps-cached-counts.md)

@@ -466,9 +466,20 @@ A rollback without evidence no longer excuses an exceeded budget or an unhealthy
 | Two tests of lost retries expect `unknown` and a refusal | Accepted. They had asserted a retry that could repeat lost writes. |
 | `request_kinds` exempts `CloseSeries` and `LowerFloor` | Accepted. Each exemption names the test that sends the request. |
 
+### The fixes of regressions
+
+| Change | Verdict |
+|---|---|
+| A lockstep command can time out | Accepted. Its deadline is 55 s instead of 60 s, and callers that expect success still panic. |
+| `operator_gives_up_an_uncommitted_…` is expected to fail | Accepted. The fix of B1420 is reverted. |
+| The client's mock answers `GetJobDefinition` | Accepted. It returns one definition, so it cannot test a different one. |
+| The oracle of `random_top_levels.rs` is a new program that imports the function, instead of a loop | Less strict, because the contract is weaker ([decision](imports-of-children.md)). It cannot see B1580, which has its own test. |
+| `children.rs` and `test_store_agreement.py` expect a value where they expected a refusal | Less strict, for the same reason. The case of a top level that raises only in a child still applies, and is restored. |
+| The tests of a file's version | Slightly less strict, as B1476 and its known issue say. None of them covers the coordinator's call of `check_local_files`. |
+
 ### The planted bugs
 
-Of 467 planted bugs, 421 were caught, on three commits shortly before this one. The machine was overloaded, so a bug without a named test got only 16 to 48 seeds, and the run is incomplete.
+Of 467 planted bugs, 421 were caught, on three commits shortly before this one. The machine was overloaded, so a bug without a named test got only 16 to 48 seeds.
 No test or seed that caught a bug failed without it.
 
 | Planted bug | Defect | Repair |
@@ -478,25 +489,21 @@ No test or seed that caught a bug failed without it.
 | `partly-merged-deltas-are-not-marked` | It named a test that no longer depends on the mark. | It names the test of an interrupted merge. |
 | `audit-ignores-contradictions`, `changes-precede-decisions` | The seeds that ran missed them. | Each has a test that constructs its order. |
 
-These were not caught by their few seeds, which does not show that the default of 20,000 would miss them:
+The other 46 ran again with more seeds, beside two later ones. Of those 48, 46 were caught, the last by seed 365. These two were missed, because the fix of B1309 also covers the cases that had caught them:
 
-`join-lost-in-failover`, `restored-child-runs-again`, `restored-child-starts-again`, `call-returns-a-replaced-result-during-a-deletion`,
-`trace-reports-a-replaced-result-during-a-deletion`, `profile-omits-the-programs-of-a-deleted-job`, `inline-fold-overlaps-a-worker`, `final-fold-omits-kept-values`,
-`worker-result-not-validated`, `worker-writes-not-validated`, `parked-stops-never-resume`, `atomic-wound-answered-before-commit`, `atomic-plain-stops-ignore-locks`,
-`atomic-delegate-ignores-locks`, `delegate-copy-outlives-a-file`, `equal-keys-ignore-their-split`, `import-installs-before-its-decision`,
-`import-reports-the-guessed-line`, `separate-retry-without-writes-loses-its-origin`, `copy-of-a-cancellation-counts`, `pin-without-checkpoint`, `export-ignores-images`,
-`export-keeps-files-of-lost-cut`, `shared-input-not-verified`, `delegate-predecessor-not-checked`, `delegate-delta-without-base`, `delegate-forwards-another-run`,
-`delegate-renewal-never-expires`, `cache-used-without-refresh`, `cache-refresh-serves-later-hops`, `input-part-taken-for-the-whole`, `predicted-parts-of-another-program`,
-`input-part-of-another-home`, `input-cache-never-swept`, `read-without-quorum`, `snapshot-acknowledged-before-checkpoint`, `learner-admitted-without-nonce`,
-`follower-keeps-old-configuration`, `purge-drops-cancellations`, `old-release-continues`, `audit-ignores-old-disks`.
+| Planted bug | Repair |
+|---|---|
+| `purged-origin-counts-as-no-retry` | Its test purged one shard, so the others still had the origin. A new test purges all of them. |
+| `separate-retry-without-writes-loses-its-origin` | It names the lockstep test that lists such an origin, instead of relying on seeds. |
 
-These were added after the last build, and did not run:
-
-`checkpoint-is-not-measured`, `deletion-is-not-divided`, `entry-awaits-a-checkpoint-that-is-not-due`, `origin-without-a-write-never-counts`,
-`restarted-shards-show-that-no-retry-is-lost`.
+Both are now caught.
 
 ## A slow home's runs
 
 `only_a_slow_home_passes_its_runs_to_its_neighbours_and_any_of_them_may_fail` failed after a change of the client had moved its one schedule. No promise was broken; no run was passed beside the crash.
 Of the seeds 0 to 7, two pass runs in that case, both on `66d9ce06` (1 and 3) and on the changed code (3 and 4). So the test depended on its seed.
-It now takes the first of 24 seeds that passes runs with and without the crash, checks all promises in each run on the way, and requires that seed 1 and that seed pass none without a slow node.
+It now takes the first of 8 seeds that passes runs with and without the crash, checks all promises in each run on the way, and requires that seed 1 and that seed pass none without a slow node. A second reader found a first version with 24 seeds less strict than the measured rate.
+
+## The chaos test
+
+On `d09bc69b`, `meshvm chaos` with the arguments of `promises_hold_under_every_kind_of_fault` passed 20 of 20 runs. They ran two at a time beside the test suite, at load averages of 27 to 72 on 32 cores.

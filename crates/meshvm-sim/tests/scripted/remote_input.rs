@@ -159,7 +159,7 @@ fn only_a_slow_home_passes_its_runs_to_its_neighbours_and_any_of_them_may_fail()
     // Only some schedules detect the slow node while its runs last.
     let passes_runs =
         |&seed: &u64| count_moved_runs(seed, vec![slow, crash]) > 0 && count_moved_runs(seed, vec![slow]) > 0;
-    let seed = (1..=24).find(passes_runs).expect("no schedule passes runs both with and without a crash");
+    let seed = (1..=8).find(passes_runs).expect("no schedule passes runs both with and without a crash");
     for seed in BTreeSet::from([1, seed]) {
         assert_eq!(count_moved_runs(seed, Vec::new()), 0);
     }

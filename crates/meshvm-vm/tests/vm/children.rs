@@ -502,6 +502,19 @@ fn top_level_that_a_child_cannot_repeat_ends_the_program() {
 }
 
 #[test]
+fn top_level_that_raises_an_exception_only_in_a_child_ends_the_program() {
+    for (module, error_type) in [("get('k')", "RuntimeError"), ("RATE = VALUES['rate']", "KeyError")] {
+        let body = "from meshvm import hop; from settings import VALUES
+ hop('a'); VALUES['rate'] = 1
+ import rates
+ return map_parallel(rates.f, [1], return_exceptions=True)";
+        let rates = format!("from meshvm import get\nfrom settings import VALUES\n{module}\ndef f(item): pass");
+        let message = evaluate_with_modules(body, &[("rates.py", &rates), ("settings.py", "VALUES = {}")]);
+        assert!(message.starts_with(&format!("{error_type}: child 0 of 1: ")), "{module}: {message}");
+    }
+}
+
+#[test]
 fn child_does_not_run_an_import_that_only_its_parent_uses() {
     for module in ["TITLE = VALUES['title']", "hop('a'); add('k', 'n', 1)", "raise KeyError", "get('k')"] {
         let body = "from settings import VALUES; from meshvm import hop
