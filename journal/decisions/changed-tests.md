@@ -507,3 +507,12 @@ It now takes the first of 8 seeds that passes runs with and without the crash, c
 ## The chaos test
 
 On `d09bc69b`, `meshvm chaos` with the arguments of `promises_hold_under_every_kind_of_fault` passed 20 of 20 runs. They ran two at a time beside the test suite, at load averages of 27 to 72 on 32 cores.
+
+## Seeds with overflow checks
+
+With `--profile checked` on `9eb147a2`, the seeds 0 to 599 passed. So did 300 seeds in each of `--beyond-promise` (from 1000), `--unrestricted` (2000), `--undo` (3000), `--late-requests` (4000) and `--replacements` (5000).
+
+## Gas of a parent
+
+A tester's comparison of runs with and without faults reported 33 differences of gas, of at most 272, and no other violation. All were in programs whose children had read different patterns of equal records.
+VM version 2 merges equal scans of siblings by their digests (`mark_concurrent`), so a parent's gas depends on the order of its children's stops. The promise of equal gas holds only for an equal order. No second reader has checked this explanation.
